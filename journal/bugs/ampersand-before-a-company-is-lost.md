@@ -13,7 +13,7 @@ The name's words then stay loose, as in 0.4.0, which loses no filing about `Jone
 
 **Test.** `an_ampersand_beside_a_legal_subject_is_the_operator`, and `an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_before_it`.
 
-**Cost.** A list of words to keep.
+**Cost.** A list of words to keep. Of 3,203 titles of the Supreme Court with `&`, 111 were refused and 16 still are, most for an `OR`.
 
 **What remains.** `Press & Gannett Co. v. DePasquale` has the shape of `Procter & Gamble Co. v. United States`, and no list has every subject.
 `Hishon v. King & Spalding` has that of `Roe v. Wade & Blackmun`, and requires both sides. `an_ampersand_beside_a_name_is_read_as_it_is_meant` is expected to fail.

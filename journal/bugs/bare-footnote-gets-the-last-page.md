@@ -6,7 +6,7 @@
 
 **Cause.** Only a bare `1` could begin notes, and only if no line looked surer, as a quotation that begins with `[1]` does.
 
-**Fix.** A line that begins with any number that was called, alone or before a sentence, always begins notes.
+**Fix.** A line that begins with any number that was called, alone or before a sentence, begins notes, unless they have a heading.
 
 **Test.** `a_note_with_a_bare_number_has_no_page_whatever_else_looks_like_a_note`.
 

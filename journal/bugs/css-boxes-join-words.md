@@ -6,7 +6,7 @@
 
 **Cause.** Only an element's name decided whether it parts words.
 
-**Fix.** Such a box parts words, and a `div` that is surely inline does not.
+**Fix.** Such a box parts words, and a `div` that is surely inline does not. Only a rule that surely applies counts: a tester found that `body > *` split `SCALIA`. So one with `>` still parts nothing.
 
 **Test.** `words_that_a_style_sets_apart_stay_apart`.
 

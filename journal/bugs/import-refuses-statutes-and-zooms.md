@@ -14,3 +14,5 @@
 
 **Unused rules.** A rule was taken to reach every element that its selector ends in, so `.footer p{color:#fff}` refused any page. `selectors.rs` now compares all of an element's
 classes, and its ancestors. `a_rule_that_reaches_no_element_hides_nothing` failed before. Which rule wins is still not worked out: a page in that doubt is refused.
+A tester, a model, then found hidden text stored where a browser keeps an ancestor open for longer. So once a page needs any repair, each of its elements counts as a possible ancestor.
+The test is `an_ancestor_that_a_browser_may_keep_open_still_hides`.

@@ -17,5 +17,5 @@ A new Python check took the truth from the HTML's page elements, its heading of 
 Of 77,018 passages, 66,058 had a page, and 9 of those (0.014%) a wrong first or last one. In 0.4.0 that was 12,471 of 66,640, counting those that run on to an unnamed page.
 2,784 in footnotes lost their page, and 510 others. 2,704 before the first mark gained one. Other courts' reporters were not measured.
 
-**Restored.** That fix had replaced the input `*691 held that *700 it.` in `a_page_may_end_anywhere`, which it left without a page. The input is back with its page:
-a mark of three digits or more needs no neighbour if it goes on from a sure one, and neither is quoted.
+**Restored.** That fix had replaced the input `*691 held that *700 it.` in `a_page_may_end_anywhere`, which it left without a page. The input is back, among the lone stars.
+Giving it page 700 was tried and undone: a block quotation's mark has the same shape, and gave a wrong page.

@@ -158,6 +158,11 @@ fn an_ampersand_beside_a_legal_subject_is_the_operator() {
         ("Damages & Coal & Coke Co. v. Ohio", Ok("damages AND \"Coal & Coke Co. v. Ohio\"")),
         ("Negligence & Erie R. Co. v. Tompkins", Ok("negligence AND \"Erie R. Co. v. Tompkins\"")),
     ]);
+    for text in
+        ["Smith v. Johnson & Johnson negligence", "Martha Graham School & Dance Foundation, Inc. v. Spitzer"]
+    {
+        assert_eq!(understood(text, None).unwrap(), text);
+    }
 }
 
 /// The first two have the shapes of `Doe v. Port & Harbor Board` and `Procter & Gamble Co. v. Doe`, and the last that of
@@ -251,6 +256,8 @@ fn a_word_that_every_filing_has_is_no_news() {
         ("Fernandez v. California", "Fernandez controls."),
         ("United States v. Quill", "U.S. v. Quill"),
         ("O'Hara v. Arden Co., 410 U.S. 113, 120 (1973)", "See 410 U. S. 113."),
+        ("United States v. May, 622 F.2d 1000", "United States v. May, supra"),
+        ("Monroe v. Pape 1983", "under § 1983"),
         ("In re Gault", "Gault controls."),
         ("can the occupant object to a search", "One occupant left."),
     ] {

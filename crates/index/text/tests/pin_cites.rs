@@ -75,7 +75,6 @@ fn a_page_may_end_anywhere() {
         ("*364 one *364A ~ Laches. ~ *365 ~", Some("364A")),
         ("*691 He came at *692 night. ~ Laches.", Some("692")),
         ("See Roe, 410 U.S., at *691 153. ~ Laches. ~ *692 ~", Some("691")),
-        ("*691 held that *700 it. ~ Laches.", Some("700")),
         ("*691 Syllabus.\n\n*700 It is so. ~ Laches.", Some("700")),
     ]);
 }
@@ -119,6 +118,8 @@ fn a_lone_or_quoted_star_gives_no_page() {
         ("It says: \"the right is *153 broad enough\". ~ Laches.", None),
         ("It says: “the right is [*153] broad. ~ It is *154 so”. ~ Laches.", None),
         ("397 U.S. 96 (1970)\n\nThe writ is *97 granted. ~ Laches.", Some("97")),
+        ("*691 held that *700 it. ~ Laches.", None),
+        ("*120 ~ *121 We said:\n\nIt is old and *140 settled.\n\n~ Laches.", None),
         ("She hung up. *69 gave the number. ~ Laches.", None),
         ("~ *97 ~ Laches.", Some("97")),
         ("The writ is [*97] granted. ~ Laches.", Some("97")),
@@ -239,4 +240,9 @@ fn a_note_with_a_bare_number_has_no_page_whatever_else_looks_like_a_note() {
             ]);
         }
     }
+}
+
+#[test]
+fn a_numbered_subheading_is_no_note_if_the_notes_have_a_heading() {
+    assert_pages(&[("*120 So.[1] ~\n\n1\n\n~ Laches. ~ *121 ~\n\nNOTES\n\n[1] One.", Some("120"))]);
 }

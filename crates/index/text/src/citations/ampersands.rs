@@ -48,9 +48,11 @@ pub(super) fn is_beside_subject(pieces: &[Piece<'_>], at: usize) -> bool {
     let mut after =
         pieces[at + 1..].iter().take_while(|piece| piece.is_loose() || piece.role == Role::Ampersand);
     if after.clone().any(|piece| piece.is(VERSUS)) {
+        // More words are rather a name, as in `Martha Graham School & Dance Foundation`.
         pieces[..at].last().is_some_and(is_subject)
+            && pieces[..at].iter().rev().take_while(|it| it.has_capital()).count() <= 2
     } else {
-        after.clone().any(is_subject) && !after.any(|piece| piece.is(SUFFIXES))
+        after.next().is_some_and(is_subject) && !after.any(|piece| piece.is(SUFFIXES))
     }
 }
 

@@ -41,6 +41,7 @@ pub(crate) use docket::part_initials;
 pub(crate) use items::{Item, goes_with};
 pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, is_year, split_series};
 pub(crate) use pieces::{Compound, Piece, Role};
+pub(crate) use provision::is_of_civil_rights;
 pub(crate) use unread::unread;
 
 use crate::{Mark, Release, written::Written};

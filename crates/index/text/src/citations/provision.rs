@@ -58,12 +58,16 @@ pub(super) fn is_division(pieces: &[Piece<'_>]) -> bool {
         }
 }
 
-/// Whether the section is numbered by its title, as Medicaid's `Title XIX § 1902` is. Sections 1981 to 1988 are the Code's
-/// civil rights laws.
+/// Whether the section is numbered by its title, as Medicaid's `Title XIX § 1902` is.
 fn is_of_title(section: &str, title: &str) -> bool {
     let titles = (16..).zip(["xvi", "xvii", "xviii", "xix", "xx", "xxi"]);
     let is_own = |number: u32| titles.into_iter().any(|it| it == (number / 100, title));
-    section.parse().is_ok_and(|number| !(1981..=1988).contains(&number) && is_own(number))
+    section.parse().is_ok_and(is_own) && !is_of_civil_rights(section)
+}
+
+/// These sections of the Code are often named by their number alone.
+pub(crate) fn is_of_civil_rights(section: &str) -> bool {
+    matches!(section.parse(), Ok(1981..=1988))
 }
 
 pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {

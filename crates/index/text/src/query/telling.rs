@@ -5,7 +5,7 @@
 
 use super::{Condition, Pattern, Query, TermId};
 use crate::{
-    citations::{SUFFIXES, VERSUS, is_year},
+    citations::{SUFFIXES, VERSUS, is_of_civil_rights, is_year},
     snippet::COMMON_WORDS,
 };
 
@@ -21,15 +21,21 @@ impl Query {
         if self.binds {
             return self;
         }
-        let names_case = self.terms.iter().any(|term| VERSUS.contains(&&*term.text));
+        let versus = self.terms.iter().position(|term| VERSUS.contains(&&*term.text));
+        let is_written =
+            |&id: &TermId| self.terms[id].repeats > 0 && !VERSUS.contains(&&*self.terms[id].text);
+        let parties = versus.map(|at| [(0..at).rfind(is_written), (at..self.terms.len()).find(is_written)]);
         let is_common = |id: TermId| {
+            let id = self.forms.iter().find(|form| form.added == id).map_or(id, |form| form.written);
             let (term, word) = (&self.terms[id], &*self.terms[id].text);
+            // A party may be called May or Does, and 1983 is a section too.
+            let is_party = parties.is_some_and(|it| it.contains(&Some(id))) && word != "the";
+            let is_small = COMMON_WORDS.contains(&word) || SMALL_WORDS.split(' ').any(|small| small == word);
+            let is_of_any_name = [VERSUS, GOVERNMENTS, SUFFIXES].iter().any(|words| words.contains(&word))
+                || (is_year(word) && !is_of_civil_rights(word));
             !term.root
                 && term.group.is_none()
-                && ([COMMON_WORDS, VERSUS].iter().any(|words| words.contains(&word))
-                    || SMALL_WORDS.split(' ').any(|small| small == word)
-                    || (names_case
-                        && (GOVERNMENTS.contains(&word) || SUFFIXES.contains(&word) || is_year(word))))
+                && ((is_small && !is_party) || (versus.is_some() && is_of_any_name))
         };
         let all = self.clone().binding().condition.map(alternatives).unwrap_or_default();
         let (common, telling): (Vec<_>, Vec<_>) = all

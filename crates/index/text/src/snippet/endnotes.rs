@@ -19,15 +19,17 @@ pub(super) struct Endnotes {
 impl Endnotes {
     pub fn of(text: &str) -> Self {
         let (mut sure, mut possible) = (Vec::new(), Vec::new());
-        // Lines that begin as a called note does. They count whatever else the text has.
-        let mut answers = Vec::new();
+        // Lines that begin as a called note does. They count unless a heading shows where the notes are.
+        let (mut answers, mut has_heading) = (Vec::new(), false);
         let mut called = HashSet::default();
         let (mut at, mut is_after_blank) = (0, false);
         for whole in text.split_inclusive('\n') {
             let line = whole.trim();
             let bare = line.trim_matches(|sign: char| !sign.is_alphanumeric());
             let label = bracketed_label(line);
-            if HEADINGS.iter().any(|heading| heading.eq_ignore_ascii_case(bare))
+            let is_heading = HEADINGS.iter().any(|heading| heading.eq_ignore_ascii_case(bare));
+            has_heading |= is_heading;
+            if is_heading
                 || label.is_some_and(|label| called.contains(label))
                 || is_named_note(bare)
                 || lexis_labels(line)
@@ -49,6 +51,7 @@ impl Endnotes {
             is_after_blank = line.is_empty();
         }
         // A numbered list looks like such notes, so they count only in a text that has no surer ones.
+        answers.retain(|_| !has_heading);
         let is_labelled = !sure.is_empty();
         let mut starts = [if is_labelled { sure } else { possible }, answers].concat();
         starts.sort_unstable();

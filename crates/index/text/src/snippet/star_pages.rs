@@ -59,14 +59,6 @@ impl<'a> Pages<'a> {
             if mark.look != Look::Own || Some(mark.order) <= highest {
                 continue;
             }
-            // Pages may be left out after a syllabus. A telephone's code, as in `dialed *69`, has only two digits.
-            let resumes = || {
-                let last =
-                    own[..place].last().filter(|last| last.look == Look::Own && last.order < mark.order);
-                mark.order.0 >= 100
-                    && last.is_some_and(|last| !is_quoted(text, last.at))
-                    && !is_quoted(text, mark.at)
-            };
             let next = own.get(place + 1);
             let until = next.map_or(text.len(), |next| next.at);
             let end = match (notes.first_within(mark.at..until), next) {
@@ -74,7 +66,7 @@ impl<'a> Pages<'a> {
                     start.filter(|_| notes.are_sure).unwrap_or(until)
                 }
                 (None, Some(_)) => continue,
-                _ if !(has_neighbour(mark) || resumes() || is_set_as_a_page(text, mark)) => continue,
+                _ if !(has_neighbour(mark) || is_set_as_a_page(text, mark)) => continue,
                 (start_of_notes, _) => {
                     let mut end = start_of_notes.unwrap_or(until);
                     if end - mark.at > longest || (start_of_notes.is_none() && notes.may_be_unlabelled) {

@@ -442,3 +442,34 @@ fn a_linked_part_of_a_citation_is_no_footnote() {
         ("<p>in 1983.<a href='#_ftn2'>2</a> It is so.<a href='#3'>3</a>", "in 1983.[2] It is so.[3]"),
     ]);
 }
+
+#[test]
+fn an_ancestor_that_a_browser_may_keep_open_still_hides() {
+    for body in [
+        "<p class=a><div><b>Jane</b></div></p>",
+        "<div class='a'/><b>Jane</b>",
+        "<form class=a><div></form><b>Jane</b>",
+        "<body><b>Jane</b><body class=a>",
+        "<p class=a><object><p><b>Jane</b></object>",
+    ] {
+        assert_hidden(&[&format!("<style>.a b{{display:none}}</style>{body}")]);
+    }
+    assert_hidden(&[
+        "<p style='color:white'><div>Jane</div></p>",
+        "<td><center style='color:white'></td>Jane",
+    ]);
+}
+
+#[test]
+fn a_rule_that_may_not_apply_parts_no_word() {
+    for rule in ["body > *{display:block}", ":where(img){display:block}", "b{display:block;float:left}"] {
+        assert_converted(&[(&format!("<style>{rule}</style><p><b>S</b>calia"), "Scalia")]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the white text is stored")]
+fn white_ink_that_is_carried_into_a_coloured_block_is_refused() {
+    let html = "<p><font color=white></p><p style='color:black'>Jane";
+    assert!(read("f.html", html, &[]).is_err(), "the white text is stored");
+}

@@ -6,7 +6,7 @@ use html5gum::{Error, StartTag, State, Token, Tokenizer};
 
 use super::tags::Role;
 
-const EMPTY_ELEMENTS: [&str; 6] = ["col", "hr", "img", "input", "link", "meta"];
+pub const EMPTY_ELEMENTS: [&str; 6] = ["col", "hr", "img", "input", "link", "meta"];
 
 pub enum Event {
     Open(String, StartTag<()>),

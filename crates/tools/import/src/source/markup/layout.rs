@@ -44,7 +44,8 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
         match event.ok_or(Fault::EndlessTag)? {
             Event::Open(name, tag) => {
                 nesting.make_way_for(&name);
-                let (keys, effects) = outline.styles.of(&name, &tag, nesting.keys());
+                let (keys, effects) =
+                    outline.styles.of(&name, &tag, nesting.keys().filter(|_| !outline.has_unsure_ancestors));
                 let styled = if name == "br" { None } else { nesting.open(&name, keys, effects) };
                 if !keeps_hidden && nesting.may_cover() {
                     return Err(Fault::Cover(format!("<{name}>")));

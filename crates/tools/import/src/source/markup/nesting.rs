@@ -70,12 +70,14 @@ struct Element {
 pub struct Nesting {
     open: Vec<Element>,
     has_drawn_text: bool,
+    /// An element has ended without its end tag, where HTML and XML differ.
+    is_repaired: bool,
 }
 
 impl Nesting {
-    /// The outermost first.
-    pub fn keys(&self) -> impl ExactSizeIterator<Item = &Keys> + Clone {
-        self.open.iter().map(|it| &it.keys)
+    /// The outermost first. Nothing, if a browser may have others open.
+    pub fn keys(&self) -> Option<impl ExactSizeIterator<Item = &Keys> + Clone> {
+        (!self.is_repaired).then(|| self.open.iter().map(|it| &it.keys))
     }
 
     /// Ends the elements that need no end tag before this one.
@@ -84,7 +86,7 @@ impl Nesting {
             let is_outer = |it: &&Element| it.part.is_some_and(|outer| outer < part);
             if part != Part::Table || self.open[table..].iter().take(4).all(|it| it.part != Some(Part::Cell))
             {
-                self.open.truncate(table + self.open[table..].iter().take_while(is_outer).count());
+                self.reopen_from(table + self.open[table..].iter().take_while(is_outer).count(), |_| false);
             }
         }
         let holds_items = |it: &Element| it.is_block && !is_among(&it.name, "address div p");
@@ -99,11 +101,11 @@ impl Nesting {
             _ if is_among(name, BLOCKS) => None,
             _ => return,
         };
-        let Some(place) = sibling.or_else(|| self.find("p", |it| it.name == "button")) else { return };
-        if name == "table" {
-            // It ends a paragraph only under some doctypes.
-            self.open[place].effects.paint = self.open[place].effects.paint.unsure();
-            self.reopen_from(place, |_| true);
+        let shields = |it: &Element| it.is_block || is_among(&it.name, "applet button marquee object");
+        let Some(place) = sibling.or_else(|| self.find("p", shields)) else { return };
+        if sibling.is_none() && name != "p" {
+            // In XHTML, a paragraph may hold a block.
+            self.doubt_from(place);
         } else {
             self.reopen_from(place, |it| it.is_formatting);
         }
@@ -142,6 +144,11 @@ impl Nesting {
             }
         };
         let closed = self.open.remove(place);
+        if name == "form" || closed.part != Part::of(name) {
+            // A browser leaves open what began within these.
+            self.doubt_from(place);
+            return None;
+        }
         let keeps_all = closed.is_formatting && self.open[place..].iter().any(|it| it.is_block);
         self.reopen_from(place, |it| keeps_all || (it.is_formatting && closed.part.is_none()));
         closed.effects.display.role_of(name)
@@ -199,8 +206,15 @@ impl Nesting {
         is_named(found).then_some(place)
     }
 
+    /// The elements from this place on may or may not have ended.
+    fn doubt_from(&mut self, place: usize) {
+        self.open[place..].iter_mut().for_each(|it| it.effects.paint = it.effects.paint.unsure());
+        self.reopen_from(place, |_| true);
+    }
+
     /// Ends the elements from this place on, and begins again those that `go_on`.
     fn reopen_from(&mut self, place: usize, go_on: impl Fn(&Element) -> bool) {
+        self.is_repaired |= place < self.open.len();
         self.open.split_off(place).into_iter().filter(go_on).for_each(|it| self.push(it));
     }
 }

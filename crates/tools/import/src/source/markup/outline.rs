@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{
-    events::{Event, events},
+    events::{EMPTY_ELEMENTS, Event, events},
     styles::Styles,
     tags::Role,
 };
@@ -18,6 +18,8 @@ const RUNNING_TEXT: [&str; 14] =
 #[derive(Default)]
 pub struct Outline {
     pub styles: Styles,
+    /// HTML leaves `<div/>` open, and applies a late `<body>` to all before it.
+    pub has_unsure_ancestors: bool,
     within_paragraphs: HashSet<String>,
 }
 
@@ -32,13 +34,15 @@ impl Outline {
     /// Nothing if a tag never ends.
     pub fn of(html: &str) -> Option<Self> {
         let (mut outline, mut elements, mut current) = (Self::default(), vec![Element::default()], 0);
-        let mut open = HashMap::<String, usize>::new();
+        let (mut open, mut has_body) = (HashMap::<String, usize>::new(), false);
         for event in events(html) {
             match event? {
                 Event::Open(name, tag) => {
-                    if name == "link" {
-                        outline.styles.add_link(&tag);
-                    }
+                    outline.styles.add_element(&name, &tag);
+                    let is_late = ["body", "html"].contains(&&*name) && has_body;
+                    has_body |= !["base", "head", "html", "link", "meta", "title"].contains(&&*name);
+                    outline.has_unsure_ancestors |=
+                        is_late || (tag.self_closing && name != "br" && !EMPTY_ELEMENTS.contains(&&*name));
                     let role = Role::of(&name);
                     elements[current].has_text |= role == Some(Role::Inline);
                     if matches!(role, None | Some(Role::Paragraph | Role::Cell)) {

@@ -2,6 +2,8 @@
 //!
 //! Only names, ids, classes, the names of attributes and ancestry are compared. Any other condition may hold.
 
+use std::collections::HashSet;
+
 use cssparser::Token;
 
 /// A browser supplies these where a page leaves their tags out.
@@ -77,12 +79,20 @@ impl Selector {
         self.subject.last().map_or("*", |key| key)
     }
 
-    /// The `ancestors` of the element come with the outermost first.
-    pub fn reach<'a>(&self, own: &Keys, mut ancestors: impl ExactSizeIterator<Item = &'a Keys>) -> Reach {
+    /// The `ancestors` of the element come with the outermost first, if they are sure. `on_page` has every element's keys.
+    pub fn reach<'a>(
+        &self,
+        own: &Keys,
+        ancestors: Option<impl ExactSizeIterator<Item = &'a Keys>>,
+        on_page: &HashSet<String>,
+    ) -> Reach {
         let fits = |wanted: &Keys, keys: &Keys| wanted.iter().all(|key| keys.binary_search(key).is_ok());
-        if !fits(&self.subject, own) {
+        let ancestors = ancestors.filter(|it| it.len() <= MAX_ANCESTORS);
+        let are_unknown = ancestors.is_none();
+        let mut ancestors = ancestors.into_iter().flatten();
+        if !fits(&self.subject, own) || self.ancestors.iter().flatten().any(|key| !on_page.contains(key)) {
             Reach::None
-        } else if ancestors.len() > MAX_ANCESTORS && !self.ancestors.is_empty() {
+        } else if are_unknown && !self.ancestors.is_empty() {
             Reach::Possible
         } else if !self.ancestors.iter().all(|wanted| ancestors.any(|keys| fits(wanted, keys))) {
             Reach::None

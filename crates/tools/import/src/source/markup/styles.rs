@@ -3,7 +3,7 @@
 //! Nothing here works out which rule wins. Every rule that may reach an element counts, so an effect is sometimes
 //! supposed where a browser shows none, and never the reverse.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use cssparser::{ParseError, Parser, Token};
 use html5gum::StartTag;
@@ -35,7 +35,11 @@ pub enum Display {
     #[default]
     Usual,
     Inline,
+    /// A margin may part it from its neighbours, inline or not.
+    Spaced,
     Box,
+    /// As a large initial is, which its word goes on from.
+    Floated,
     /// Each of its children is a box too.
     Boxes,
 }
@@ -112,8 +116,7 @@ impl Effects {
 
     /// The same from a rule that may not reach the element.
     fn unsure(self) -> Self {
-        let display = if self.display == Display::Inline { Display::Usual } else { self.display };
-        Self { paint: self.paint.unsure(), display, is_lowered: false, ..self }
+        Self { paint: self.paint.unsure(), display: Display::Usual, is_lowered: false, ..self }
     }
 
     /// What a box beside the element's text, such as its `::after`, can do to that text.
@@ -177,11 +180,15 @@ impl Effects {
             ),
             display: if has("display", &["flex", "grid", "inline-flex", "inline-grid"]) {
                 Display::Boxes
+            } else if has("float", &["left"]) {
+                Display::Floated
             } else if is_placed
                 || has("display", &["block", "flow-root", "list-item", "table", "table-cell", "table-row"])
             {
                 Display::Box
-            } else if has("display", &["inline"]) && !values.contains_key("float") {
+            } else if ["margin", "padding"].iter().any(|it| has_number(it, |length| length > 0.0)) {
+                Display::Spaced
+            } else if has("display", &["inline"]) {
                 Display::Inline
             } else {
                 Display::Usual
@@ -216,6 +223,8 @@ impl Effects {
 pub struct Styles {
     /// By [`Selector::key`].
     rules: HashMap<String, Vec<(Selector, Effects)>>,
+    /// Those of all its elements.
+    keys_on_page: HashSet<String>,
     /// Whether the page has a style sheet in another file.
     pub is_incomplete: bool,
 }
@@ -225,17 +234,19 @@ impl Styles {
         self.read_block(&mut Parser::new(css), true);
     }
 
-    pub fn add_link(&mut self, tag: &StartTag<()>) {
-        self.is_incomplete |= attribute(tag, "rel").is_some_and(|it| it.contains("stylesheet"))
+    pub fn add_element(&mut self, name: &str, tag: &StartTag<()>) {
+        self.keys_on_page.extend(keys_of(name, tag));
+        self.is_incomplete |= name == "link"
+            && attribute(tag, "rel").is_some_and(|it| it.contains("stylesheet"))
             && attribute(tag, "media").is_none_or(|it| it != "print");
     }
 
-    /// The `ancestors` of the element come with the outermost first.
+    /// The `ancestors` of the element come with the outermost first, if they are sure.
     pub fn of<'a>(
         &self,
         name: &str,
         tag: &StartTag<()>,
-        ancestors: impl ExactSizeIterator<Item = &'a Keys> + Clone,
+        ancestors: Option<impl ExactSizeIterator<Item = &'a Keys> + Clone>,
     ) -> (Keys, Effects) {
         let value = |name| attribute(tag, name);
         let read = |css: String| Self::default().read_block(&mut Parser::new(&css), false);
@@ -255,14 +266,9 @@ impl Styles {
         if self.rules.is_empty() {
             return (Keys::new(), own);
         }
-        let mut keys = vec!["*".into(), name.into()];
-        keys.extend(value("id").map(|id| format!("#{id}")));
-        keys.extend(value("class").unwrap_or_default().split_whitespace().map(|class| format!(".{class}")));
-        keys.extend(tag.attributes.keys().map(|name| format!("[{}", String::from_utf8_lossy(name))));
-        keys.sort_unstable();
-        keys.dedup();
+        let keys = keys_of(name, tag);
         for (selector, effects) in keys.iter().filter_map(|key| self.rules.get(key)).flatten() {
-            match selector.reach(&keys, ancestors.clone()) {
+            match selector.reach(&keys, ancestors.clone(), &self.keys_on_page) {
                 Reach::None => {}
                 Reach::Possible => own = own.with(effects.unsure()),
                 Reach::Sure => own = own.with(*effects),
@@ -337,6 +343,18 @@ impl Styles {
             None => rules.push((selector, effects)),
         }
     }
+}
+
+fn keys_of(name: &str, tag: &StartTag<()>) -> Keys {
+    let mut keys = vec!["*".into(), name.into()];
+    keys.extend(attribute(tag, "id").map(|id| format!("#{id}")));
+    keys.extend(
+        attribute(tag, "class").unwrap_or_default().split_whitespace().map(|class| format!(".{class}")),
+    );
+    keys.extend(tag.attributes.keys().map(|name| format!("[{}", String::from_utf8_lossy(name))));
+    keys.sort_unstable();
+    keys.dedup();
+    keys
 }
 
 /// In lower case.
