@@ -6,14 +6,14 @@
 
 **Cause.** Any `&` in a party that ends as a company does was taken for part of the name.
 
-**Fix.** An `&` beside a word from a list of legal subjects is the operator. With another word, it still is if the first party has at least two full words after it, and more than before it.
+**Fix.** An `&` beside a word from a list of legal subjects is refused where it would pass for part of the name. With another word, it is the operator if the first party has at least two full words after it, and more than before it.
 The name's words then stay loose, as in 0.4.0, which loses no filing about `Jones & Laughlin Steel Corp. v. Pfeifer`. A railroad's name, or one with a citation, is one name.
 
 **Tried.** Refusing that shape also refused real titles that 0.4.0 had answered.
 
-**Test.** `an_ampersand_beside_a_legal_subject_is_the_operator`, and `an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_before_it`.
+**Test.** `an_ampersand_beside_a_legal_subject_is_no_part_of_a_name`, and `an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_before_it`.
 
-**Cost.** A list of words to keep. Of 3,203 titles of the Supreme Court with `&`, 111 were refused and 16 still are, most for an `OR`.
+**Cost.** A list of words to keep. Of 3,203 titles of the Supreme Court with `&`, 111 were refused and about 17 still are, most for an `OR`.
 
 **What remains.** `Press & Gannett Co. v. DePasquale` has the shape of `Procter & Gamble Co. v. United States`, and no list has every subject.
 `Hishon v. King & Spalding` has that of `Roe v. Wade & Blackmun`, and requires both sides. `an_ampersand_beside_a_name_is_read_as_it_is_meant` is expected to fail.

@@ -9,6 +9,8 @@
 | A lone mark gives no page under the caption `12 So. 2d 559` | The word before the page must have a capital and a period | `a_caption_may_cite_a_reporter_with_a_space_before_its_series` |
 
 **Fix.** `AND/OR` is prose only among three words in capitals, and in no letter case if the query has an operator. A root after a period is refused only after
-initials or `§`, or if it would be part of a citation without its star. A caption's reporter may end in a series.
+initials or `§`, or if it would be part of a citation without its star.
 
 **Cost.** A pasted `and/or` beside an operator or a field needs quotes.
+
+**Still open.** Letting a caption's reporter end in a series worked, but [changed held answers](new-readings-change-holds.md), and was undone. Its test is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** After a Roman title, any section that looks like a year was taken for the Code's, as in `Title VII § 1983`.
 
-**Fix.** A section whose hundreds are its title's number goes with that title, apart from 1981 to 1988.
+**Fix.** Beside an operator, a section whose hundreds are its title's number is refused, apart from 1981 to 1988. Reading the two as one would [change held answers](new-readings-change-holds.md).
 
-**Test.** `a_section_that_is_numbered_by_its_title_goes_with_it`.
+**Test.** `a_section_that_is_numbered_by_its_title_is_not_parted_from_it`.
 
-**Cost.** None.
+**Cost.** It needs quotes. `a_section_that_is_numbered_by_its_title_goes_with_it` is expected to fail.

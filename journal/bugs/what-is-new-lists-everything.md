@@ -6,12 +6,7 @@
 
 **Cause.** Plain words match a filing that has any of them. A ranking buries such matches, and a list by date does not.
 
-**Fix.** With `since`, a fixed list of words that nearly every filing has are no match alone: `the` and its like, `v.`, and beside a `v.` such as `United States` and `Co.`
-Any one other word is still enough, so no frequency decides, and an abbreviated party loses nothing. Holds of earlier releases list what they did.
-
-**Cost.** A filing is no longer listed if it shares only such words with the name, as `NLRB v. IBM` does with its full form. One that only has `California` still is.
-
-Two earlier fixes were tried and undone. [The second](what-is-new-drops-citing-filings.md) narrowed the query in the console.
+**Still open.** Two fixes were tried and undone. [The second](what-is-new-drops-citing-filings.md) narrowed the query in the console.
 
 **Tried.** A search with `since` took an option, `relevant`, which the console sent. For a name, a filing needed each party's rarest word within 8 words of a `v.` For other words, it needed a share of their weight in one passage.
 
@@ -33,6 +28,9 @@ At a half, one word of two is enough. At three quarters, a lesser word of four i
 
 Another try must not let frequencies decide what is listed.
 
+**A third try** made a fixed list of words no match alone under `since`: `the` and its like, and beside a `v.` such as `United States`, `Co.` and years. It passed both tests.
+It was undone since it [changed held answers](new-readings-change-holds.md). A party such as `May` must stay a match.
+
 **Rejected.** Listing what now ranks among the first hits would miss nearly every new filing that cites a famous case.
 
-**Test.** `test_unrelated_filings_are_not_new` in `test_console_models.py`, and `a_word_that_every_filing_has_is_no_news`.
+**Test.** `test_unrelated_filings_are_not_new` in `test_console_models.py`, which is expected to fail.

@@ -30,7 +30,7 @@ const STRETCHED_WORDS: u32 = 80;
 /// The parts of a query share this many matches, and each keeps its earliest. It bounds them to 4 MB.
 const MAX_MATCHES: usize = 1 << 18;
 /// As plain words these tell nothing, so they are marked only if nothing else is found.
-pub(crate) const COMMON_WORDS: &[&str] = &[
+const COMMON_WORDS: &[&str] = &[
     "a", "an", "and", "are", "as", "at", "be", "by", "can", "do", "does", "for", "from", "has", "how", "if",
     "in", "is", "it", "of", "on", "or", "that", "the", "to", "was", "what", "when", "which", "who", "with",
 ];

@@ -191,10 +191,7 @@ fn an_ampersand_before_a_companys_name_is_not_lost() {
 #[test]
 fn an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_before_it() {
     for text in [
-        "Libel & New York Times Co. v. Sullivan",
         "Advertising & New York Times Co. v. Sullivan",
-        "Actual Malice & New York Times Co. v. Sullivan",
-        "Negligence & Ford Motor Company v. Doe",
         "Jones & Laughlin Steel Corp. v. Pfeifer",
         "jones & laughlin steel corp. v. pfeifer",
     ] {
@@ -202,8 +199,16 @@ fn an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_be
         assert!(query.matches(text) && !query.matches(text.split_once('&').unwrap().1), "{text}");
         assert!(parse(&format!("\"{text}\"")).matches(text), "{text}");
     }
-    let error = Query::parse("libel & new york times co. v. sullivan", Syntax::Legal).unwrap_err();
-    assert_eq!(error.problem, Problem::UnclearName);
+    for text in [
+        "Libel & New York Times Co. v. Sullivan",
+        "libel & new york times co. v. sullivan",
+        "Actual Malice & New York Times Co. v. Sullivan",
+        "Negligence & Ford Motor Company v. Doe",
+    ] {
+        let error = Query::parse(text, Syntax::Legal).expect_err(text);
+        assert_eq!(error.problem, Problem::UnclearAmpersand, "{text}");
+        assert!(parse(&format!("\"{text}\"")).matches(text), "{text}");
+    }
     for text in ["Libel AND New York Times Co. v. Sullivan", "Libel & \"New York Times Co. v. Sullivan\""] {
         let query = parse(text);
         assert!(query.matches("libel in New York Times Co. v. Sullivan") && !query.matches("Arden v. Bell"));

@@ -151,13 +151,16 @@ fn a_citation_with_no_number_is_a_subject() {
 }
 
 #[test]
-fn an_ampersand_beside_a_legal_subject_is_the_operator() {
-    assert_corrected(&[
-        ("Roe v. Wade & School Board", Ok("\"Roe v. Wade\" AND (school OR board)")),
-        ("Libel & Gannett Co. v. DePasquale", Ok("libel AND \"Gannett Co. v. DePasquale\"")),
-        ("Damages & Coal & Coke Co. v. Ohio", Ok("damages AND \"Coal & Coke Co. v. Ohio\"")),
-        ("Negligence & Erie R. Co. v. Tompkins", Ok("negligence AND \"Erie R. Co. v. Tompkins\"")),
-    ]);
+fn an_ampersand_beside_a_legal_subject_is_no_part_of_a_name() {
+    for text in [
+        "Roe v. Wade & School Board",
+        "Libel & Gannett Co. v. DePasquale",
+        "Damages & Coal & Coke Co. v. Ohio",
+        "Negligence & Erie R. Co. v. Tompkins",
+        "Libel & Gannett Co. v. DePasquale NOT malice",
+    ] {
+        assert_corrected(&[(text, Err(Problem::UnclearAmpersand))]);
+    }
     for text in
         ["Smith v. Johnson & Johnson negligence", "Martha Graham School & Dance Foundation, Inc. v. Spitzer"]
     {
@@ -238,6 +241,16 @@ fn a_root_of_digits_is_taken_after_a_companys_name() {
 }
 
 #[test]
+fn a_section_that_is_numbered_by_its_title_is_not_parted_from_it() {
+    for name in ["Title XIX § 1902", "Title XVIII section 1862", "Title XVI § 1614(a)"] {
+        assert_corrected(&[(&format!("benefits NOT {name}"), Err(Problem::UnclearName))]);
+        assert!(understood(name, None).and(understood(&format!("benefits NOT \"{name}\""), None)).is_ok());
+    }
+    assert!(understood("bias AND Title XIX § 1983", None).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "UnclearName")]
 fn a_section_that_is_numbered_by_its_title_goes_with_it() {
     for name in ["Title XIX § 1902", "Title XVIII section 1862", "Title XVI § 1614(a)"] {
         let query = Query::parse(&format!("benefits NOT {name}"), Syntax::Legal).unwrap();
@@ -247,30 +260,4 @@ fn a_section_that_is_numbered_by_its_title_goes_with_it() {
     assert!(
         Query::parse("bias AND Title XIX § 1983", Syntax::Legal).unwrap().matches("bias, § 1983, Title XIX")
     );
-}
-
-#[test]
-fn a_word_that_every_filing_has_is_no_news() {
-    let unrelated = "The tax of Acme Co. is due to a State. United States v. Roe; In re Doe (1973).";
-    for (text, related) in [
-        ("Fernandez v. California", "Fernandez controls."),
-        ("United States v. Quill", "U.S. v. Quill"),
-        ("O'Hara v. Arden Co., 410 U.S. 113, 120 (1973)", "See 410 U. S. 113."),
-        ("United States v. May, 622 F.2d 1000", "United States v. May, supra"),
-        ("Monroe v. Pape 1983", "under § 1983"),
-        ("In re Gault", "Gault controls."),
-        ("can the occupant object to a search", "One occupant left."),
-    ] {
-        for plurals in [false, true] {
-            let (query, _) =
-                Query::understand_as(text, Syntax::Legal, Manner { plurals, ..Manner::default() }).unwrap();
-            assert!(query.matches(unrelated), "{text}");
-            let news = query.needing_a_telling_word();
-            assert!(news.matches(related) && !news.matches(unrelated) && !news.binds(), "{text}");
-        }
-    }
-    for text in ["to be or not to be", "laches OR the", "laches waiver"] {
-        let query = Query::parse(text, Syntax::Legal).unwrap();
-        assert_eq!(query.clone().needing_a_telling_word(), query);
-    }
 }

@@ -269,10 +269,7 @@ impl Plan {
         let syntax = text_syntax(request.syntax);
         let read = request.text.as_deref().map(|text| Query::understand_as(text, syntax, manner)).transpose();
         let may_be_encoded = settings.models.is_some() && request.vector.is_some();
-        let is_news = request.since.is_some() && release.is_none();
         let read = read.map(|read| {
-            let read = read
-                .map(|(query, rest)| (if is_news { query.needing_a_telling_word() } else { query }, rest));
             read.map(|(query, rest)| match &fielded {
                 Some(fielded) => (query.binding(), fielded.understood(&rest)),
                 // A model reads such a text as it was sent, and would take a brace for a word.

@@ -31,17 +31,21 @@ pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
             || [before.word, after.word] == ["bank", "trust"]
             || (before.is_dotted() && after.is_dotted())
             || later.any(|piece| [SUFFIXES, BODIES, OTHER_BODIES].iter().any(|words| piece.is(words)));
-        is_of_name(before)
-            && !is_beside_subject(pieces, at)
-            && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded))
+        is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded))
     };
     names_one_case(pieces)
         && (0..pieces.len()).filter(|&at| pieces[at].role == Role::Ampersand).all(is_in_company)
 }
 
+/// The offsets of those that stand between a legal subject and the query's one case.
+pub(crate) fn beside_subjects(pieces: &[Piece<'_>]) -> Vec<usize> {
+    let places = 0..if names_one_case(pieces) { pieces.len() } else { 0 };
+    places.filter(|&at| is_beside_subject(pieces, at)).map(|at| pieces[at].place.start).collect()
+}
+
 /// Whether the piece is an `&` with a legal subject on the side away from the case, as in `Libel & Gannett Co. v. Doe` or
 /// `Doe v. Acme & Zoning Board`.
-pub(super) fn is_beside_subject(pieces: &[Piece<'_>], at: usize) -> bool {
+fn is_beside_subject(pieces: &[Piece<'_>], at: usize) -> bool {
     if pieces[at].role != Role::Ampersand {
         return false;
     }

@@ -6,14 +6,13 @@
 use std::ops::Range;
 
 use super::{
-    Compound, Kind, Piece, Role, ampersands,
+    Compound, Kind, Piece, Role,
     items::{LEADS, parenthesis_length},
     locator::{LARGE_DIVISIONS, is_year},
     names,
     pieces::Doubt,
     provision,
 };
-use crate::Release;
 
 pub(crate) const VERSUS: &[&str] = &["v", "vs", "versus"];
 /// Words that introduce a name and are no part of it, though they may have a capital.
@@ -59,7 +58,7 @@ const PARTICLES: &[&str] = &[
 /// Between two capitalised words, these may be part of a name or may end it.
 const PREPOSITIONS: &[&str] = &["against", "as", "at", "in", "on", "to"];
 /// The endings of a party's name, which may follow a comma.
-pub(crate) const SUFFIXES: &[&str] = &[
+pub(super) const SUFFIXES: &[&str] = &[
     "al", "co", "corp", "etc", "inc", "jr", "llc", "llp", "lp", "ltd", "na", "pa", "pc", "plc", "sa", "sr",
     "ux",
 ];
@@ -134,15 +133,11 @@ struct Reader<'a, 'q> {
     pieces: &'a [Piece<'q>],
     /// The end of the last name that was found.
     floor: usize,
-    /// The places of each `&` that parts a subject from a name.
-    operators: Vec<usize>,
 }
 
 /// Each name, and the signal before it. A name that has its citation after it only leads to that citation.
-pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {
-    let operators =
-        (0..pieces.len()).filter(|&at| release.is_none() && ampersands::is_beside_subject(pieces, at));
-    let mut reader = Reader { pieces, floor: 0, operators: operators.collect() };
+pub(super) fn find(pieces: &[Piece<'_>]) -> Vec<Compound> {
+    let mut reader = Reader { pieces, floor: 0 };
     let mut found = Vec::new();
     for at in 0..pieces.len() {
         if at < reader.floor {
@@ -327,8 +322,7 @@ impl Reader<'_, '_> {
                 let [before, after] = [at - 1, at + 1].map(|at| self.pieces.get(at).unwrap_or(piece));
                 // `Johnson & Johnson` and `Atchison, T. & S. F.` are plainly one name each.
                 let is_one = before.word == after.word || (before.is_dotted() && after.is_dotted());
-                (before.is(SUFFIXES) || !(is_body || is_one) || self.operators.contains(&at))
-                    .then_some(Doubt::Conjunction)
+                (before.is(SUFFIXES) || !(is_body || is_one)).then_some(Doubt::Conjunction)
             } else if piece.is(PREPOSITIONS) && !piece.has_capital() {
                 Some(Doubt::Ends)
             } else {

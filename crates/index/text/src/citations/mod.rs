@@ -36,12 +36,11 @@ use std::ops::Range;
 
 pub(crate) use authority::is_party_and_section;
 pub(crate) use caption::part_parties;
-pub(crate) use case_name::{SUFFIXES, VERSUS};
+pub(crate) use case_name::VERSUS;
 pub(crate) use docket::part_initials;
 pub(crate) use items::{Item, goes_with};
 pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, is_year, split_series};
 pub(crate) use pieces::{Compound, Piece, Role};
-pub(crate) use provision::is_of_civil_rights;
 pub(crate) use unread::unread;
 
 use crate::{Mark, Release, written::Written};
@@ -122,7 +121,7 @@ pub(crate) fn later_section<'q>(
 
 /// The case names and provisions among the pieces, in the order of the query.
 pub(crate) fn compounds(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {
-    let mut all = case_name::find(pieces, release);
+    let mut all = case_name::find(pieces);
     let is_apart = |provision: &Compound| {
         all.iter()
             .all(|name| name.place.end <= provision.place.start || provision.place.end <= name.place.start)

@@ -66,7 +66,7 @@ fn is_of_title(section: &str, title: &str) -> bool {
 }
 
 /// These sections of the Code are often named by their number alone.
-pub(crate) fn is_of_civil_rights(section: &str) -> bool {
+fn is_of_civil_rights(section: &str) -> bool {
     matches!(section.parse(), Ok(1981..=1988))
 }
 
@@ -79,6 +79,7 @@ pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compou
         end = start + 2;
         // `Fourth Amendment § 1983` is two provisions.
         let mut takes_section = is_division(&pieces[start..]) && !pieces[start].is(SECTION_WORDS);
+        let mut doubt = Doubt::None;
         while let Some(next) = pieces.get(end).filter(|next| next.follows_only(".,")) {
             let is_signed = next.role == Role::Citation(Kind::Law) && next.text.starts_with('§');
             let is_section = is_signed || next.is(SECTION_WORDS);
@@ -92,10 +93,18 @@ pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compou
             if !goes_on || !(is_signed || is_division(&pieces[end..])) {
                 break;
             }
+            // Held searches may have read these as two, so to take them as one would change their answers.
+            if release.is_none()
+                && is_section
+                && pieces[start].is(&["title"])
+                && number.get(..4).is_some_and(|it| is_of_title(it, pieces[start + 1].word))
+            {
+                doubt = Doubt::Ends;
+            }
             takes_section = false;
             end += if is_signed { 1 } else { 2 };
         }
-        found.push(Compound::of(&pieces[start..end], Role::Citation(Kind::Law), Doubt::None));
+        found.push(Compound::of(&pieces[start..end], Role::Citation(Kind::Law), doubt));
     }
     found
 }

@@ -37,8 +37,10 @@ pub enum Problem {
         "this looks like a citation, but not in a known form; put it in quotes to find it as written, or join its parts with AND or a connector"
     )]
     UnreadCitation,
-    #[error("it is not clear where this case name begins or ends; put the name in quotes")]
+    #[error("it is not clear where this name begins or ends; put the name in quotes")]
     UnclearName,
+    #[error("this & may be part of the case's name or may mean AND; put the name in quotes, or write AND")]
+    UnclearAmpersand,
     #[error("this case follows another with no operator between them; join them with OR or AND")]
     ListOfCases,
     #[error("only the first of these words would be excluded; put all that is to be excluded in quotes")]

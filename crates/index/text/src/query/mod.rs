@@ -15,7 +15,6 @@ mod plurals;
 mod reading;
 mod sentence;
 mod spelling;
-mod telling;
 mod terms;
 mod unused;
 

@@ -19,7 +19,18 @@ pub(super) struct Reading {
 }
 
 pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
-    let mut loose = tokenize(text, terms, &[])?;
+    let loose = tokenize(text, terms, &[])?;
+    let may_have_any = loose.terms.release.is_none() && text.contains('&');
+    let beside_subjects =
+        if may_have_any { ampersands::beside_subjects(&loose.pieces(text)) } else { Vec::new() };
+    let reading = with_names(text, loose)?;
+    match beside_subjects.into_iter().find(|&at| !reading.tokens.contains(&(at, Token::And))) {
+        Some(at) => Err(QueryError::new(text, at, Problem::UnclearAmpersand)),
+        None => Ok(reading),
+    }
+}
+
+fn with_names(text: &str, mut loose: Reading) -> Result<Reading, QueryError> {
     // Such an `&` stays an operator between loose words. A filing must have what stands before it under either reading.
     let has_two_readings =
         loose.has_only_ampersands(text) && ampersands::has_two_readings(&loose.pieces(text));
@@ -39,11 +50,9 @@ pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
                 return outcome.map(|()| joined);
             }
             // The name stays words, so an `&` between its capitalised ones is no operator.
-            if !has_two_readings
-                && loose.has_only_ampersands(text)
-                && ampersands::names_one_case(&loose.pieces(text))
-            {
-                loose.tokens.retain(|token| !sentence::joins_name(text, token));
+            if loose.has_only_ampersands(text) && ampersands::names_one_case(&loose.pieces(text)) {
+                let is_kept = has_two_readings && !loose.has_sure_operator(text);
+                loose.tokens.retain(|token| is_kept || !sentence::joins_name(text, token));
             }
         }
     }

@@ -142,21 +142,16 @@ fn is_set_as_a_page(text: &str, mark: &StarMark<'_>) -> bool {
 /// Whether the text begins with a caption that has a citation of this first page, as `517 U.S. 559` is.
 fn caption_cites(text: &str, page: u32) -> bool {
     let is_citation = |words: &[&str]| {
-        let [name @ .., number] = words else { return false };
-        let is_series =
-            |word: &&&str| matches!(word.as_bytes(), [b'2'..=b'9', b'd'] | [b'2'..=b'9', _, b'd' | b'h']);
-        let name = name.iter().rev().take(2).find(|word| !is_series(word));
-        number.parse() == Ok(page)
-            && name.is_some_and(|it| it.starts_with(char::is_uppercase) && it.contains('.') && *it != "No.")
+        words[0].starts_with(char::is_uppercase)
+            && words[0].contains('.')
+            && words[0] != "No."
+            && words[1].parse() == Ok(page)
     };
     // A line of prose may cite any case.
     let is_prose = |word: &str| word.len() > 3 && word.starts_with(char::is_lowercase);
     let lines = text[..text.floor_char_boundary(CAPTION_BYTES)].lines();
     let mut caption = lines.take_while(|line| !line.split_whitespace().any(is_prose));
-    caption.any(|line| {
-        let words = Vec::from_iter(line.split_whitespace());
-        (1..=words.len()).any(|end| is_citation(&words[..end]))
-    })
+    caption.any(|line| Vec::from_iter(line.split_whitespace()).windows(2).any(is_citation))
 }
 
 /// All before the first mark, if the caption cites the page before it. A caption that has the mark's own number too may
