@@ -97,6 +97,7 @@ impl<'a> Follower<'a> {
         };
         follower.mend().await?;
         follower.catch_up().await?;
+        follower.note_replacements().await?;
         Ok(follower)
     }
 
@@ -144,6 +145,16 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
+    async fn note_replacements(&mut self) -> Result<()> {
+        let notes = self.backup.unnoted_replacements(self.cluster).await?;
+        if notes.is_empty() {
+            return Ok(());
+        }
+        self.backup.seals.recent_doubts.extend(notes);
+        self.file_recent(Index::Keyword).await?;
+        self.backup.save_seals().await
+    }
+
     async fn catch_up(&mut self) -> Result<()> {
         let (asked, was_closed) = (self.cluster.env.now(), self.cluster.may_lack_seals().await?);
         let newest = self.cluster.newest().await?;
@@ -178,6 +189,7 @@ impl<'a> Follower<'a> {
                 self.backup.seals.recent[index].extend(&record.deletes);
                 self.backup.seals.recent_veils.extend_from_slice(&record.veils);
                 self.backup.seals.recent_doubts.extend(doubts::of_record(&record));
+                self.backup.seals.recent_doubts.extend(self.backup.manifest.replacements_in(&record));
                 self.backup.seals.through[index] = record.stamp;
             }
             self.file_recent(index).await?;
@@ -281,6 +293,7 @@ impl<'a> Follower<'a> {
                 tail.deletes.extend(&record.deletes);
                 tail.veils.extend_from_slice(&record.veils);
                 tail.doubts.extend(doubts::of_record(&record));
+                tail.doubts.extend(self.backup.manifest.replacements_in(&record));
                 tail.through = record.stamp;
             }
         }

@@ -10,6 +10,7 @@ mod before_split;
 mod cluster;
 mod contents;
 mod copy;
+mod draft_vectors;
 mod error;
 mod folder;
 mod follow;

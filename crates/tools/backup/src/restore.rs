@@ -83,7 +83,11 @@ impl<'a> Restore<'a> {
             sealing.submit(index, Submission { directives, ..Submission::default() }).await.map(drop)
         };
         self.backup.removals().try_for_each_concurrent(FILES_AT_ONCE, remove).await?;
-        let put = |(index, puts)| self.put(index, puts, sealing, progress);
+        let drafts = self.backup.draft_vectors().await?;
+        let put = |(index, mut puts): (Index, Vec<Put>)| {
+            progress.inc(puts.extract_if(.., |put| drafts.has(index, put)).count() as u64);
+            self.put(index, puts, sealing, progress)
+        };
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
         let followed = self.unite_last_seals(sealing).await?;
         // The old cluster may have been recovered by force meanwhile.

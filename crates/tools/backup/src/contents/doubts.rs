@@ -37,7 +37,7 @@ fn would_show_other_text(settled: &Settled, filing: &InDoubt) -> bool {
 }
 
 impl Backup {
-    pub(super) fn doubts(&self) -> impl Stream<Item = Result<Vec<FilingFact>>> {
+    pub(crate) fn doubts(&self) -> impl Stream<Item = Result<Vec<FilingFact>>> {
         let filed = read_files(self.seals.doubts.iter(), async |name| self.archive.read(&name).await);
         filed.map_ok(|(_, facts)| facts).chain(stream::iter([Ok(self.seals.recent_doubts.clone())]))
     }

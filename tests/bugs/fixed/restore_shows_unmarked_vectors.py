@@ -1,0 +1,29 @@
+"""After the backup two drafts are veiled and corrected, and no request names a past view. One correction has its own vectors.
+A restore must not show that draft's, and must keep those that the other uses. With --control the dense writer delivers first."""
+
+from doubts_lib import Cluster
+from tools_lib import CONTROL, main, restored, shown
+
+
+def case():
+    old = Cluster()
+    ids = ("own", "kept")
+    old.everywhere(*[(id, 1, "informant", "open") for id in ids])
+    old.admin("backup", "create", old.folder + "/backup", quiet=True)
+    old.seal("docket=24-7")
+    old.send(*[(id, 1, "informant", "24-7") for id in ids])
+    own, kept = [(id, 2, "redacted", "open") for id in ids]
+    old.everywhere(own)
+    old.send(kept)
+    old.admin("backup", "follow", old.folder + "/backup", "--once")
+    new = restored(old, "--accept-missing-seals")
+    new.client("open")
+    if CONTROL:
+        new.send(own, index="dense")
+    new.send(own, kept)
+    assert "kept" in shown(new, "redacted")
+    read = new.read("own", "dense")
+    return "vector" in read and read["revision"] == 1
+
+
+main(case)
