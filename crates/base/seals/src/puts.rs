@@ -8,6 +8,7 @@
 //! | Another cluster's rule, which may have been lifted there | A doubt in place of each of those |
 //! | A rule, by a value in doubt | The same |
 //! | An ended order, during a refill | A doubt through its revision |
+//! | An order that ended while its filing was veiled | The same |
 //! | Nothing, but it passes a veil and may be one of its drafts | The same |
 //! | Nothing, but it was replaced while in doubt | The same |
 //! | Nothing, but its filing was last seen in a rule's docket | A doubt over all revisions |
@@ -20,7 +21,8 @@ use tidemark_core::{
 };
 
 use crate::{
-    Orders, Row, Seals, StandingOrder, Veil, Verdict, import::was_shown_despite, unjudged, verdict::FOREVER,
+    EndedOrder, Orders, Row, Seals, StandingOrder, Veil, Verdict, import::was_shown_despite, traces,
+    unjudged, verdict::FOREVER,
 };
 
 /// So that overlapping orders can't multiply a batch's size without bound.
@@ -70,6 +72,17 @@ impl Filing<'_> {
         self.settled.contains(&clearance(row.key, cause, row.version.revision, digest))
     }
 
+    /// A sweep can't read a veiled put, so it passes over a filing that may have had the matched values all along. A veil by
+    /// those very values shows that they were seen.
+    fn may_have_escaped(&self, order: &EndedOrder, matched: &MatchedValues) -> bool {
+        let veils = || self.seals.veils.iter();
+        (!self.is_unsealed || !self.doubts.is_empty())
+            && veils().all(|veil| veil.matched != *matched)
+            && veils()
+                .map(|veil| veil.version.stamp)
+                .any(|it| it <= PutStamp::at(order.binds_before) || it == PutStamp::MAX)
+    }
+
     fn is_new_revision(&self, row: &Row) -> bool {
         row.version.revision > self.seals.vectors_through(false).max(self.held.unwrap_or_default().revision)
     }
@@ -113,7 +126,8 @@ impl Orders {
         // One veil hides the put, as in a sweep. A veil for each order would let overlapping rules multiply a batch's size.
         let widest = verdict.veils.into_iter().max_by_key(|veil| (veil.version, Reverse(veil.weight())));
         verdict.veils = Vec::from_iter(widest);
-        if verdict.admits && !is_shown && !filing.seals.covers(row.version, || row.fields) {
+        let is_new_text = verdict.admits && !is_shown && !filing.seals.covers(row.version, || row.fields);
+        if is_new_text {
             verdict.doubts.extend(self.other_doubts(row, filing, delivery.digest));
         }
         // An open doubt is no reason to drop these, since it may be settled before the put lands.
@@ -127,6 +141,9 @@ impl Orders {
         }
         let mut verdict = verdict.beyond(filing.seals);
         verdict.repeat_notes(filing.settled);
+        if is_new_text {
+            verdict.notes.extend(traces::ends(filing.settled, filing.seals.vectors_through(false)));
+        }
         verdict
     }
 
@@ -205,11 +222,14 @@ impl Orders {
                 ),
             }
         }));
-        if self.standing.is_refilling {
+        if self.standing.is_refilling || !filing.seals.veils.is_empty() {
             let is_cleared = |nonce| filing.settled.iter().any(|it| it.nonce == nonce);
             let ended = self
                 .ended
                 .covering_replayed(row)
+                .filter(|(order, matched)| {
+                    self.standing.is_refilling || filing.may_have_escaped(order, matched)
+                })
                 .filter(|(order, _)| !is_cleared(order.id.clearance(digest)))
                 .filter(|(order, _)| !filing.is_cleared_of(Cause::EndedSeal(order.id.into()), row, digest));
             doubts.extend(ended.map(|(order, matched)| {

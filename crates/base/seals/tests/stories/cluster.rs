@@ -190,6 +190,10 @@ impl Cluster {
         self.receive(text, self.orders().judge(&text.row(), Source::Writer { filing, delivery }));
     }
 
+    pub fn delete(&mut self, key: DocKey, revision: Revision) {
+        raise(&mut self.deleted, key, revision);
+    }
+
     pub fn put_vector(&mut self, key: DocKey, revision: Revision) {
         raise(&mut self.held.vectors, key, revision);
     }

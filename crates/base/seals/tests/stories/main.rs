@@ -65,6 +65,7 @@ impl World {
                     cluster.put_vector(DocKey::of(id), revision(number));
                 }
             }
+            ["delete", id, number] => cluster.delete(DocKey::of(id), revision(number)),
             ["place", docket] => cluster.place(docket, Extent::Forever, self.steps),
             ["place", docket, "through", number] => {
                 cluster.place(docket, Extent::Through(revision(number)), self.steps)

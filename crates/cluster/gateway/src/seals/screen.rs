@@ -96,12 +96,21 @@ fn digest(put: &Put) -> Digest {
     tidemark_keyword::digest_of(&put.content).expect("this gateway encoded it")
 }
 
+/// Whether it has veils and may show no text, so that a sweep may have passed over it.
+fn is_still_veiled(standing: &Standing) -> bool {
+    !standing.veils.is_empty()
+        && (standing.held.keyword <= Some(standing.sealed)
+            || standing.is_veiled
+            || !standing.doubts.is_empty())
+}
+
 /// Whether what is noted of a filing can change the verdict on a put that matches no order.
 fn has_bearing((put, standing): (&Put, &Standing)) -> bool {
     let may_have_traces = !standing.settled.is_empty()
-        && (standing.sealed > Revision(0) || !standing.veils.is_empty())
-        && (standing.held.keyword <= Some(standing.sealed) || standing.is_veiled);
+        && standing.sealed > Revision(0)
+        && standing.held.keyword <= Some(standing.sealed);
     may_have_traces
+        || is_still_veiled(standing)
         || unjudged::has_texts(&standing.settled, put.revision)
         || standing.veils.iter().any(|veil| veil.version.revision == put.revision)
 }
@@ -347,7 +356,8 @@ impl Services {
         all: &mut [Standing],
     ) -> Result<(BTreeMap<usize, Verdict>, Option<Look>), Unsaved> {
         let version = known.version;
-        let ended = if known.is_refilling { self.seal_orders(soon()).await?.ended } else { Arc::default() };
+        let needs_ended = known.is_refilling || all.iter().any(|standing| !standing.veils.is_empty());
+        let ended = if needs_ended { self.seal_orders(soon()).await?.ended } else { Arc::default() };
         let tests = batch.puts.len() * (known.iter().len() + ended.iter().len());
         let known = Orders { standing: known, ended: ended.clone() };
         let noted = Vec::from_iter(batch.puts.iter().zip(&*all).map(has_bearing));
