@@ -101,6 +101,8 @@ pub struct DoubtedFiling {
     #[schema(value_type = Option<u64>)]
     pub revision: Option<Revision>,
     pub doubts: Vec<ListedDoubt>,
+    /// A hash of its text, its revision and its `doubts`. Unlike `look`, it stays the same if the text is put again.
+    pub digest: String,
     /// Names the filing with its present text and doubts, for a settlement.
     pub look: String,
 }

@@ -11,7 +11,7 @@ use tidemark_api::{
 };
 use tidemark_core::{
     Commit, Commits, Digest, DocKey, Index, MarkKind, PutStamp, PutVersion, Revision, Sealing, Settled, Veil,
-    record::Delete, unstored,
+    record::Delete, short_hash, unstored,
 };
 use tidemark_log::Submission;
 use tidemark_seals::{ExportedFact, Fact, clearance, traces, unjudged};
@@ -71,12 +71,14 @@ fn described(filing: &InDoubt, looks: &Cursors) -> DoubtedFiling {
         let through = reach.entry(doubt.cause).or_insert(doubt.through);
         *through = doubt.through.max(*through);
     }
+    let seen = Seen::of(filing);
     DoubtedFiling {
+        digest: format!("{:016x}", short_hash(&(seen.text, &reach))),
         id: filing.id.clone(),
         key: written(filing.key),
         revision: filing.text.map(|(version, _)| version.revision),
         doubts: reach.into_iter().map(|(cause, through)| ListedDoubt::new(cause, through)).collect(),
-        look: looks.write(&Seen::of(filing)),
+        look: looks.write(&seen),
     }
 }
 

@@ -8,6 +8,7 @@ use tidemark_client::{
 };
 
 use super::{
+    listed::{self, Listing, ListingFile},
     output::{Format, confirm, count, note, table},
     seal::patiently,
 };
@@ -38,6 +39,16 @@ pub struct Settle {
     yes: bool,
 }
 
+impl Settle {
+    /// An admin who names a filing that the listing lacks has heard of it in another way.
+    fn has_changed(&self, filing: &DoubtedFiling, listed: &Listing) -> bool {
+        match listed.get(&filing.key) {
+            Some(digest) => *digest != filing.digest,
+            None => self.ids.is_empty() && !listed.is_empty(),
+        }
+    }
+}
+
 #[derive(Default, Serialize)]
 struct Report {
     settled: Vec<String>,
@@ -46,19 +57,23 @@ struct Report {
 
 pub async fn list(client: &Client, format: &Format) -> Result<()> {
     let filings = patiently(async || client.doubts().await).await?;
+    ListingFile::of_cluster(client).await?.keep(&listed::of(&filings));
     format.print(&DoubtPage { filings, cursor: None }, |page| describe(&page.filings))
 }
 
 pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()> {
     let (finding, word) = if args.public { (Finding::Public, "public") } else { (Finding::Sealed, "sealed") };
-    let filings = chosen(client, &args).await.context("nothing was settled")?;
+    let file = ListingFile::of_cluster(client).await.context("nothing was settled")?;
+    let mut listed = file.read().context("nothing was settled")?;
+    let mut filings = chosen(client, &args).await.context("nothing was settled")?;
+    let unseen = filings.extract_if(.., |filing| args.has_changed(filing, &listed));
+    let mut report = Report { changed: unseen.map(|filing| name(&filing)).collect(), ..Report::default() };
     if args.ids.is_empty() && !filings.is_empty() && !args.yes {
         note(rows(&filings));
         if !confirm(format!("This settles {} as {word}.", count(filings.len() as u64, "filing")))? {
             bail!("nothing was settled");
         }
     }
-    let mut report = Report::default();
     for part in filings.chunks(SettleRequest::MAX_LOOKS) {
         let request = SettleRequest { finding, looks: part.iter().map(|it| it.look.clone()).collect() };
         let answer = patiently(async || client.settle(&request).await).await;
@@ -66,7 +81,12 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
         for filing in part {
             (if changed.contains(&filing.key) { &mut report.changed } else { &mut report.settled })
                 .push(name(filing));
+            listed.remove(&filing.key);
         }
+    }
+    // Otherwise the listing stays, so that the same command fails again.
+    if report.changed.is_empty() {
+        file.keep(&listed);
     }
     format.print(&report, |it| format!("Settled {} as {word}.", count(it.settled.len() as u64, "filing")))?;
     ensure!(

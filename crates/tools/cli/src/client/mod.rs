@@ -9,6 +9,7 @@ mod filter;
 mod follow;
 pub mod hold;
 pub mod import;
+mod listed;
 pub mod lost_batches;
 pub mod open;
 pub mod output;
