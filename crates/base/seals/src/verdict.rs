@@ -238,15 +238,17 @@ impl Orders {
     /// An order also covers a cited revision that no index has any more, which its sweep could not find.
     fn withholds(&self, row: &Row, Citation { at, seals, shown, is_after_backup }: Citation) -> bool {
         let revision = row.version.revision;
-        let is_cleared = |order: &EndedOrder| {
-            shown.is_some_and(|shown| order.is_cleared_by(row, &shown, order.may_have_swept_after(at)))
-        };
+        // Only the cited put itself proves that a match came after the order. A later one may be its redaction.
+        let is_shown = shown.is_some_and(|shown| {
+            shown.version.revision == revision
+                && shown.version.stamp <= row.version.stamp
+                && shown.fields == row.fields
+        });
         // A put with stamp 0 says nothing of its order, and its veil knows only this cluster's drafts.
         let may_be_draft = |veil: &Veil| {
             veil.rests_on_stamps() && veil.version == PutVersion { revision, stamp: PutStamp::ZERO }
         };
-        let binds =
-            |order: &EndedOrder| revision <= order.through && order.binds_receipt(at) && !is_cleared(order);
+        let binds = |order: &EndedOrder| revision <= order.through && order.binds_receipt(at) && !is_shown;
         seals.covers(row.version, || row.fields)
             || (is_after_backup && seals.veils.iter().any(may_be_draft))
             || self.standing.matching(row.fields).iter().any(|it| revision <= it.order.extent.through())
@@ -292,28 +294,6 @@ impl EndedOrder {
                 End::Swept(_) | End::Unswept | End::Recorded | End::Imported(_) => true,
                 End::Earlier(past) => past.reach.includes(at.commit, at.time),
             }
-    }
-
-    fn may_have_swept_after(&self, at: CommitStamp) -> bool {
-        match self.end {
-            End::Swept(swept) | End::Imported(Some(swept)) => at.commit < swept,
-            End::Withdrawn | End::Unswept | End::Imported(None) => false,
-            End::Earlier(_) | End::Recorded => true,
-        }
-    }
-
-    /// Whether the row that searches show proves that a cited match is public.
-    ///
-    /// If a later sweep did not find the cited row, a later match may be its redaction. Any other filing that still matches is
-    /// taken to have stayed, and to have been filed after the order.
-    fn is_cleared_by(&self, cited: &Row, shown: &Row, has_swept_since: bool) -> bool {
-        // A later put may have the same revision and fields, and a redacted text.
-        let is_cited = shown.version.revision == cited.version.revision
-            && shown.version.stamp <= cited.version.stamp
-            && shown.fields == cited.fields;
-        let is_edit =
-            shown.version.revision >= cited.version.revision && self.filter.matches_json(shown.fields);
-        is_cited || (is_edit && !has_swept_since)
     }
 
     fn binds_backup(&self, at: CommitStamp, old_cluster: OldCluster) -> bool {
