@@ -171,6 +171,7 @@ impl Case<'_> {
             .any(|(matched, order)| put.revision <= order.through && put.is_under(matched))
     }
 
+    /// A doubt through a revision counts, since it hides what a delete would.
     pub fn may_be_deleted_through(&self, by: Tick) -> u64 {
         let by_id = self.filing.deletes.iter().filter(|delete| delete.sent < by).map(|delete| delete.through);
         let by_filter = self.possible_matches(by).filter(|(put, order)| {
@@ -178,7 +179,31 @@ impl Case<'_> {
                 order.swept < put.sent && put.saved < order.stands_until && !self.is_new(put);
             !self.is_replaced(put, order.begun) && !is_only_veiled
         });
-        by_id.chain(by_filter.map(|(_, order)| order.through)).max().unwrap_or(0)
+        let doubted =
+            self.matches().filter(|(put, order)| put.sent < by && self.may_follow_blind_sweep(put, order));
+        (by_id.chain(by_filter.map(|(_, order)| order.through)))
+            .chain(doubted.map(|(put, _)| put.revision))
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// The order may have ended while another docket's veil hid the filing, and the match's writer was told or has no answer.
+    fn may_follow_blind_sweep(&self, put: &Put, order: &Order) -> bool {
+        put.revision <= order.through
+            && order.stands_until < put.saved
+            && (put.is_withheld || put.saved == NEVER)
+            && self.possible_matches(put.saved).any(|(veiled, _)| veiled.docket != put.docket)
+    }
+
+    /// The filing's first text in the order's docket corrects one that was surely sealed all through the order.
+    fn follows_blind_sweep(&self, put: &Put, order: &Order) -> bool {
+        let earlier = || self.texts().filter(|it| it.number < put.number);
+        (put.docket == order.docket && put.revision <= order.through)
+            && order.swept.max(order.gone) < put.sent
+            && earlier().all(|it| it.docket != put.docket)
+            && self.sure_matches(order.begun).any(|(veiled, _)| {
+                veiled.revision == put.revision && earlier().all(|it| it.version() <= veiled.version())
+            })
     }
 
     /// An erasure removes the vectors through this revision, unless a public text had come to use them.
@@ -259,6 +284,7 @@ impl Case<'_> {
     /// Its writer was told so, or the seal has surely deleted the filing, and the next text has surely met the rule.
     fn is_doubted(&self, put: &Put, by: Tick) -> bool {
         (put.is_withheld && put.saved < by)
+            || self.orders.iter().any(|order| self.follows_blind_sweep(put, order))
             || self.sequels().any(|Sequel { matched, seal, rule, next }| {
                 seal.swept.max(rule.swept) < next.sent
                     && next.saved < by.min(rule.stands_until)
