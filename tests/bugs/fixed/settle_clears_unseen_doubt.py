@@ -14,7 +14,9 @@ def case():
     listed = cluster.doubts()["a"]
     cluster.everywhere(("a", 2, "informant", "24-7"))
     if CONTROL:
-        assert cluster.must("POST", "/v1/doubts/settle", {"finding": "public", "looks": [listed["look"]]})["changed"]
+        assert cluster.must("POST", "/v1/doubts/settle", {"finding": "public", "looks": [listed["look"]]})[
+            "changed"
+        ]
     else:
         cluster.client("seals", "settle", "a", "--public", check=False)
     return shown(cluster, "informant")
