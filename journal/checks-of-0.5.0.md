@@ -11,29 +11,62 @@ Of the reviewers' 236 scripts, 223 behave: 25 of 25, 22 of 25, 16 of 16 and 8 of
 | The rest | Why |
 | --- | --- |
 | Three of part 2 | Outdated. Their copies in `tests/bugs/fixed` pass, and a second reader found them as strict |
-| `citations_missed`, `force_recovery_not_refused` | As on 0.4.0 |
-| `stale_when_sent`, `late_batch_undoes_correction` | They correct without a stamp. A copy of the second passed on an earlier build; the first has none |
-| `seals_import_seals_moved_filing` | The import now fails for a doubt. No copy |
+| `force_recovery_not_refused` | As on 0.4.0 |
+| `citations_missed` | Its last query does not ask for the legal ranking, and the default is exact BM25. `words_outrank_a_citation` asks, and passes |
+| `stale_when_sent`, `late_batch_undoes_correction` | They correct without a stamp. Their copies pass, and the second's fails on 2dc3b9e |
+| `seals_import_seals_moved_filing` | The import now fails for a doubt. Its copy settles that, and passes |
 | `recovery_skips_inherited_receipts`, `erase_wait_takes_older_erasure` | A gateway that missed the recovery does not join. No copies |
 | `children_wait_for_each_other_after_recovery` | No verdict. Not traced |
 | `full_disk_never_frees` | Puts were refused before the disk filled, with 351 of 500 MB free. Not traced |
-| `late_tick_hides_outage` | Its `init` failed. Not traced or rerun |
+| `late_tick_hides_outage` | Its `init` failed. Alone it behaves, and 60 of its starts succeeded. It takes up to 297 ports where it is given 100, which is the likely cause |
 
 **The record** had 78 faults and 2.2 million checks, of 145 of the 287 promises. Of its flags, 48 are [a bug that has since been fixed](../tests/bugs/fixed/import_forgets_public_finding.py). The other 2,147 were the judge lagging
 the docs on pages and warnings; four of six records were judged again without them. The judge allows a pause of 6 s where 2 s is promised.
 
 **Simulation.** The race of two writers and a sweep passed 1,000 new seeds. On 0d2ca51f, 24 new seeds of each of six loads passed. Seed 5 of `splits` found a wrong score, and 240 seeds passed after its fix.
-Six of 80 `stories` seeds failed before 0d2ca51f, and were not run again.
+Six of 80 `stories` seeds failed before 0d2ca51f, and were not run again. [New seeds](#traced-later) were.
 
 **Undone.** Two ways for stopped voters to return, one of which lost confirmed writes. The console's narrowing of what is new. The veil at a public finding.
 
-**Changed tests.** Two second readers, models, found 18 weakenings up to 1e37bde5. Three are not mended: two tests of `beyond_the_copies.rs` gained a `forget` step, the stories' `may_be_doubted` excuses too much,
+**Changed tests.** Two second readers, models, found 18 weakenings up to 1e37bde5. Three were left: two tests of `beyond_the_copies.rs` gained a `forget` step, the stories' `may_be_doubted` excuses too much,
 and `pin_cites.rs` lost an input. Later edits had no second reader: among them the benchmark's tests now run 20 s, and an expected failure in `last_copies.rs` tries 11 start times.
 
-**Unsteady, and not traced.** `check::an_erasure_raises_no_alarm…` failed once on a busy machine. A page of `test_collapse_keeps_each_groups_first_hit_on_every_page` missed its 2 s deadline in two full runs, and in none of eight runs alone.
+**Unsteady, and [traced later](#traced-later).** `check::an_erasure_raises_no_alarm…` failed once on a busy machine. A page of `test_collapse_keeps_each_groups_first_hit_on_every_page` missed its 2 s deadline in two full runs, and in none of eight runs alone.
 That test now allows 60 s, with the same assertions. Its many rounds are the likely cause, but that was not measured, and the change had no second reader.
 
 **Not done.** 5,000 seeds, the tests on two cores, `scripts/package`, and stored clusters of 0.5.0. Many new unit tests were never seen to fail, though most of their bugs' scripts were.
+
+## Traced later
+
+**Seeds.** On a31eb29a, 500 each of `check`, `rules`, `splits` and `mishaps` ran, 200 of `stories` and 100 of `erasure`. On d641003f, 150 more of each did.
+
+| Failed | Cause |
+| --- | --- |
+| 4 of `stories` | [An open bug](bugs/late-seal-takes-corrections-vectors.md). Such seeds still fail, with a message of their own |
+| 1 of `stories` | [Another](bugs/restart-disowns-finished-seal.md) |
+| 1 of `stories` | The oracle took a vector below a correction's revision for the correction's own |
+| 2 of `rules` | The load did not repeat a sweep that answered as unfinished |
+| 2 of `splits` | Too many shards had moved to one zone. The operator now starts spares, only if no placement could do without |
+| 1 of `splits`, 701013 on d641003f | **Open, and not fully traced.** A sole voter was restarted in its drain, and then handed over its vote. It asked only itself for a leader from then on, and so showed as down |
+
+**Doubts in the stories.** A doubt now excuses an absence only if the writer was told of it. One that was told, or that the docs demand, must hide the put.
+
+**The `forget` step.** A gateway that slept through a recovery can't know that the old log is gone, so it needs the operator's word. Both tests now also wake it first, and require it to refuse searches, receipts and writes until then.
+
+**The erasure's check** failed for [a fault of the checker](bugs/check-takes-lost-batch-for-saved.md). Beside an erasure it still excuses wrong scores and absent hits, and on a shared cluster it still gives a write up after 1.5 s.
+
+**Collapsed pages.** Beside 50 busy loops on two cores, a sorted page of one hit took:
+
+| | Median | Longest |
+| --- | --- | --- |
+| 0.4.0 | 0.73 s | 2.8 s |
+| 0.5.0 | 0.69 s | 1.9 s |
+| 0.5.0, with `folded` | 0.89 s | 2.1 s |
+| The same in a test build | 1.48 s | 2.3 s |
+
+Without the loops, on a machine with a load of 85, the medians were 24 ms for 0.4.0 and 34 ms for 0.5.0. So the deadline was missed for want of CPU, and the test keeps its 60 s. `collapsed_pages.rs` bounds the rounds.
+
+None of these changes to tests had a second reader.
 
 ## Before them, at a172a89d
 
