@@ -29,3 +29,6 @@ Shards now report their memory, which took protocol 10. Each gateway may always 
 
 ## What failed
 The shard was made to count the batches that wait in the log, at 50 times their size. But texts are compressed there, and these words took half a byte each.
+
+At first batches waited in no order. A tester (a model) showed that one above the gateway's share was refused for as long as small puts went on.
+They now wait in line, so a batch that waits also delays the gateway's texts for other partitions. The test is `a_batch_that_must_go_alone_is_saved_while_small_puts_go_on`.

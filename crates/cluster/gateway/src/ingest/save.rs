@@ -8,7 +8,7 @@ use tidemark_env::{Env, Lane};
 use tidemark_log::{LogClient, Submission};
 use tidemark_wire::map::{ClusterMap, NodeState, Role};
 use tokio::{
-    sync::watch,
+    sync::{Mutex, watch},
     time::{Instant, sleep},
 };
 
@@ -39,6 +39,8 @@ pub struct Ingest {
     pub sweep_targets: SweepTargets,
     queues: PerIndex<Queues>,
     backlog: Backlog,
+    /// Batches enter the backlog in turn, or small ones would never leave room for a large one.
+    backlog_line: Mutex<()>,
     map: watch::Receiver<Arc<ClusterMap>>,
     started: Instant,
 }
@@ -62,6 +64,7 @@ impl Ingest {
             sweep_targets: SweepTargets::default(),
             queues,
             backlog: Backlog::default(),
+            backlog_line: Mutex::default(),
             map,
             started: Instant::now(),
         }
@@ -94,6 +97,8 @@ impl Ingest {
 
     async fn place_in_backlog(&self, texts: &[Put]) -> Result<Place<'_>, Unsaved> {
         let deadline = Instant::now() + BACKLOG_PATIENCE;
+        // Those ahead have earlier deadlines, so this wait needs none.
+        let _turn = self.backlog_line.lock().await;
         let gateways =
             self.map.borrow().with_role(Role::Gateway).filter(|it| it.state != NodeState::Down).count();
         loop {

@@ -30,6 +30,31 @@ async fn puts_wait_while_the_words_that_are_yet_to_be_applied_may_fill_a_shard()
     panic!("every put was saved");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_must_go_alone_is_saved_while_small_puts_go_on() {
+    let (cluster, client) =
+        loaded(Shape { voters: 1, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() }).await;
+    let shard = &cluster.with_role(Role::Shard)[0];
+    cluster.limit_memory(shard, 4 << 20);
+    cluster.delay_applying(shard, Index::Keyword, seconds(1) / 2);
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    let put = async |number: u64, words: usize| {
+        let put = Op::put_text(filings::id(number), Revision(1), "denied ".repeat(words), None);
+        write(&client, Index::Keyword, put).await
+    };
+    let small = async {
+        for number in 1000..1080 {
+            put(number, 1).await.unwrap();
+            sleep(seconds(1) / 10).await;
+        }
+    };
+    let large = async {
+        sleep(seconds(1)).await;
+        put(2000, 15_000).await.expect("the large batch has its turn");
+    };
+    tokio::join!(small, large);
+}
+
 /// Fills the shard's share with names of fields, deletes those filings, and puts another.
 async fn fill_with_names_and_delete(is_held: bool) {
     let shape = Shape { voters: 1, partitions: 1, replicas: 1, retention: seconds(5), ..Shape::default() };
