@@ -27,8 +27,8 @@ use crate::{
     s3,
 };
 
-/// Also covers the encoding of the puts' contents.
-const FORMAT_VERSION: u32 = 7;
+/// Also covers the encoding of the puts' contents, and the kinds of note among the seals.
+const FORMAT_VERSION: u32 = 8;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

@@ -18,7 +18,8 @@ use tidemark_seals::{ExportedFact, Fact};
 
 /// Version 1 has no past seals, version 2 no times of rules, version 3 no veils or ids of orders, version 4 no
 /// recoveries in its veils, and version 5 no doubts, no digests of what was shown, and no veil over a day apart from its times.
-const VERSION: u32 = 6;
+/// Version 6 has no notes of unjudged puts or of sweeps over veils.
+const VERSION: u32 = 7;
 
 /// One line.
 #[derive(Serialize, Deserialize)]
