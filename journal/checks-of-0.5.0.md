@@ -2,6 +2,30 @@
 
 [Costs](cost-of-0.5.0.md), [changed tests](changed-tests-of-0.5.0.md) and [leads](leads-of-0.5.0.md) have their own entries.
 
+## After a31eb29a
+
+Three testers, all models, found 24 bugs in a31eb29a. Three more tried the fixes and found 17, of which 12 were regressions. Those were mended, undone or listed in the README.
+The mends had no tester, nor had the fixes of `settle`, of sweeps over veils and of a restore's vectors.
+
+**Simulation**, on 88cd82cf from seed 800000: 2,800 of `check`, 1,200 of `rules`, 300 of `splits`, 300 of `stories`, 250 of `mishaps` and 150 of `erasure`. Four `stories` seeds failed.
+800109, 800159 and 800295 hide a correction's vectors from before the seal, and 800215 disowns a finished seal. Their messages are those of two open bugs; they were not replayed.
+
+**Unsteady under a load of over 150 on 32 cores.** One full run on 88cd82cf failed three checks. None was changed or traced to its end.
+
+| Check | What it said |
+| --- | --- |
+| `a_veil_hides_at_once_when_one_replica_is_dead_and_the_other_a_minute_late` | A search got 503 for a commit that the late replica had not applied. It failed twice more under load. Perhaps the test stops that replica before it has the held commit |
+| `a_read_that_passes_its_limit_while_it_is_encoded_is_refused` | It gave up waiting for such a read |
+| The outside check of the release build | It made no check of `staleness.limit`. Its other 526,184 checks passed |
+
+**Changed tests.** A second reader judged the edits of 1e37bde5..a31eb29a, and found `test_hits.py` and three console tests weaker. No verdict came in time on the edits after a31eb29a.
+They include twelve cluster tests and the outside writer, which changed when rules began to need a watermark to delete, the stories' oracle, the store's model and six adapted scripts.
+
+**Formats.** The protocol is 10, segments and backups are 8, and seals files are 7. A stored cluster of a31eb29a opens with its backup, seals file and receipts.
+
+**Not done.** The tests on two cores, the demo from a package or a git URL, and tests for eight open bugs. A filing that stays veiled after a lift and `settle --public` was not looked at again.
+Three `thin_links` tests failed when a node's start read one more file, and that was not traced.
+
 ## With the new seals and stamps
 
 These ran once, on 506b0334 unless another commit is named. Later commits changed import, pin cites, the console, a remade rule's sweep and the end of `force-recovery`. They had no tester.
