@@ -10,6 +10,14 @@ The mends had no tester, nor had the fixes of `settle`, of sweeps over veils and
 **Simulation**, on 88cd82cf from seed 800000: 2,800 of `check`, 1,200 of `rules`, 300 of `splits`, 300 of `stories`, 250 of `mishaps` and 150 of `erasure`. Four `stories` seeds failed.
 800109, 800159 and 800295 hide a correction's vectors from before the seal, and 800215 disowns a finished seal. Their messages are those of two open bugs; they were not replayed.
 
+**The record** on 88cd82cf had 120 faults and 3.2 million checks, of 153 of 316 promises. It raised **15,800 flags, which nobody has judged**; a31eb29a had raised 6.
+Most are BM25 scores that are slightly off. The rest concern a rule's match that is withheld where the judge expects a delete. Both would follow from rules now deleting only past a watermark, but that is unproven.
+
+**The reviewers' scripts** on 88cd82cf: 212 of 236 behave. They shared their ports with a run of `tests/bugs`, and eleven of the rest ended at once. `recovery_shows_sealed` gave no verdict and `counts_slow_with_deletes` showed, on a busy machine.
+None was run again. The other eleven are as on 506b0334.
+
+**Import and queries.** Their docs lack the last changes: `AND/OR` and `&` beside a legal subject are refused, and so are covered text and more damage to Parquet. A style rule with `>` can still join two words, which has no test.
+
 **Unsteady under a load of over 150 on 32 cores.** One full run on 88cd82cf failed three checks. None was changed or traced to its end.
 
 | Check | What it said |
@@ -23,7 +31,7 @@ They include twelve cluster tests and the outside writer, which changed when rul
 
 **Formats.** The protocol is 10, segments and backups are 8, and seals files are 7. A stored cluster of a31eb29a opens with its backup, seals file and receipts.
 
-**Not done.** The tests on two cores, the demo from a package or a git URL, and tests for eight open bugs. A filing that stays veiled after a lift and `settle --public` was not looked at again.
+**Not done.** The tests on two cores, the demo from a package or a git URL, and tests for nine open bugs. A filing that stays veiled after a lift and `settle --public` was not looked at again.
 Three `thin_links` tests failed when a node's start read one more file, and that was not traced.
 
 ## With the new seals and stamps
