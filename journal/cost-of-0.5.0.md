@@ -98,7 +98,6 @@ and 154.3 µs above, while the new code's was 181.6 and 183.3 µs. 6be948fd and 
 
 ## Not timed
 
-- Commits after 0470990a.
 - A request with `at` or a cursor on a partition that has had a veil. It makes a second round to the shard, which waits up to 250 ms.
 - Writes after a forced recovery, which always look their filings up, and retries without `stamp`, which rewrite their rows.
 - Capacity, since the rates were fixed. Also larger collections, minutes of steady compaction and clusters on several machines.
@@ -106,3 +105,15 @@ and 154.3 µs above, while the new code's was 181.6 and 183.3 µs. 6be948fd and 
 - Many rules, or a rule that matches: the one rule here names a docket that no filing has.
 - Imports of CSV, Parquet or text files, and imports that make vectors.
 - Seals, erasures, holds and their replays, saved searches, backups, restores, splits, recoveries and the Python client.
+
+## With the last fixes
+
+The same method. Only the writes' ranges don't overlap.
+
+| Each of three runs | a666f93b | 4bf8aba1 |
+| --- | --- | --- |
+| Search p50, ms | 11.0 / 10.7 / 10.9 | 10.7 / 11.5 / 10.9 |
+| Search p99, ms | 24.2 / 23.8 / 24.6 | 25.6 / 28.4 / 24.2 |
+| Keyword acknowledged p50, ms | 21.6 / 21.5 / 22.3 | 23.2 / 24.4 / 23.0 |
+| CPU per search, µs | 4,816 / 4,442 / 4,255 | 4,087 / 4,911 / 4,278 |
+| CPU per write, µs | 171 / 177 / 185 | 196 / 194 / 203 |
