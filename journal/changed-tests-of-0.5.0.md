@@ -61,3 +61,44 @@ Both fixes told something of sealed filings. None of these assertions was in 0.4
 | `test_plain_words_list_only_what_is_relevant_if_asked_to` | Removed with the option that it tested |
 
 The first two accept any failed assertion, so a fault in their set-up would pass for the bug.
+
+## Later changes
+
+Two more readers, both models who wrote none of it, read 1e37bde5..a31eb29a and a31eb29a..c76d4f34. They ran nothing.
+
+### Weaker
+
+| Test | Change |
+| --- | --- |
+| `test_collapse_keeps_each_groups_first_hit_on_every_page` | Its searches get 60 s, so too many rounds no longer fail it. The simulation's `collapsed_pages.rs` has since been added to bound them |
+| `test_unrelated_filings_are_not_new`, `test_a_passage_before_the_first_page_mark_has_its_page` | Expected to fail, since their fixes were undone. Any failed assertion passes for the bug. The first has the unrelated filing that `test_what_is_new_for_a_name_has_…` lost |
+| `an_erasure_takes_veiled_vectors_that_are_handed_over_while_it_deletes` | One timing in place of 11, and a delete to lengthen the phase. The timing that failed hands over before the erasure, which the promise allows if the filing is named. That has its own test, but the boundary is no longer swept. All 11 could require "gone or named" |
+| `remade_rule_still_doubts.py` | Its filings come after the restore, so the tester's own case, with restored rows, is not tested. Their drafts are now unknown |
+| The race in `old_looks.rs` | A withheld correction no longer counts as having won, and all doubts are found public before its assertion. So it would miss a needless doubt |
+| The stories' `may_follow_blind_sweep` | The oracle had required [a leak](bugs/seal-passes-over-veiled-filing.md), and rightly allows a doubt now. But it does not check that the veil came first |
+| A tester's record checker, on reads with `at` | It excuses veiled vectors once any correction was sent. The docs allow them only until the correction has its own, so this check would miss [that leak](bugs/hold-gives-veiled-vectors.md) |
+
+### Rightly replaced
+
+| Test | Change |
+| --- | --- |
+| The cluster's `replays`, `refills`, `seal_rules`, `lagging` and `seals`; the seals' stories; the outside check's writers | They required [a delete without a watermark](bugs/unannounced-history-is-deleted.md). Their batches now have one, and every assertion stays. `unannounced_match_needs_no_admin.py` tests the other path |
+| The rest of the stories' oracle | A filing that met a rule must be withheld, where it had to be deleted. A doubt is excused only if its writer was told or had no answer, and is required where it is sure |
+| `beyond_the_copies.rs`, and the copies of `recovery_skips_inherited_receipts`, `erase_wait_takes_older_erasure` and `children_wait_for_each_other_after_recovery` | They add the runbook's `admin forget`, which is a real cost, and keep their verdicts. The first also requires refusals until then |
+| The copies of `late_batch_undoes_correction` and `seals_import_seals_moved_filing` | They stamp or settle only after a refusal or failure, and require the same text |
+| `an_ampersand_that_may_part_a_subject…`, two rows of `pin_cites.rs`, the store's `is_plainly_under` | They asserted a bug, and are as exact |
+| The simulation's operators of rules and splits | One goes on with a sweep that a fault stopped. The other adds shards after 120 s, only if too few are outside one zone. That changes the workload, but both must still finish |
+| The driver of `tidemark check` | After an erasure, commits go unjudged until a lost batch's retry is saved, which can exceed the old 6 s. A slow cluster gets fewer late drafts |
+| The record checker's four other allowances | `needs_stamp`, repeats under `since`, `unknown_since` and 410 for a cursor of 0.4.0 each follow the docs |
+
+### As strict, or stricter
+
+| Test | Change |
+| --- | --- |
+| The oracle of `tidemark check` | An erasure excuses less, and two more planted faults show it |
+| `bench.rs` | One run of 20 s must judge an answer, where three were tried. In 0.4.0 it had 3 s |
+| `correction_refused_at_new_leader`, `imported_veil_shows_draft`, `uncorrected_veil_not_widened`, `late_lift_loses_filing`, `stale_when_sent` | A refusal no longer passes unchecked |
+| The store's model of settlements | It allows, but does not require, the notes of texts that lost. The rest is exact |
+| `an_ampersand_beside_a_name_is_read_as_it_is_meant` | Still expected to fail. Two inputs are now refused, and others replace them |
+| Other expected failures that now pass, and other scripts of testers | The same inputs and verdicts, or more |
+| The console's tests, `plurals_and_passages.rs`, the store's `doubts.rs` | New wording, the value of 0.4.0, and one more assertion |
