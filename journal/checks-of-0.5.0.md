@@ -26,8 +26,8 @@ None was run again. The other eleven are as on 506b0334.
 | `a_read_that_passes_its_limit_while_it_is_encoded_is_refused` | It gave up waiting for such a read |
 | The outside check of the release build | It made no check of `staleness.limit`. Its other 526,184 checks passed |
 
-**Changed tests.** A second reader judged the edits of 1e37bde5..a31eb29a, and found `test_hits.py` and three console tests weaker. No verdict came in time on the edits after a31eb29a.
-They include twelve cluster tests and the outside writer, which changed when rules began to need a watermark to delete, the stories' oracle, the store's model and six adapted scripts.
+**Changed tests.** A second reader judged the edits of 1e37bde5..a31eb29a, and found `test_hits.py` and three console tests weaker. [Four of the edits after a31eb29a are weaker too](changed-tests-of-0.5.0.md), and are not mended.
+Those edits include twelve cluster tests and the outside writer, which changed when rules began to need a watermark to delete, the stories' oracle, the store's model and six adapted scripts.
 
 **Formats.** The protocol is 10, segments and backups are 8, and seals files are 7. A stored cluster of a31eb29a opens with its backup, seals file and receipts.
 
