@@ -1,9 +1,9 @@
 """Stores a cluster of release 0.5.0 that has every state of its seals, and records what that release shows.
 
-    TIDEMARK=PROGRAM PYTHONPATH=tests/bugs/lib python crates/tools/cli/tests/stored_veils/make.py ARCHIVE.tar.zst
+    TIDEMARK=PROGRAM PYTHONPATH=tests/bugs/lib python THIS_FILE ARCHIVE.tar.zst
 
-Each filing's id names its story. The `early-` ones pass through an erasure, a forced recovery and a split, and the
-`late-` ones come after those. A text with the word "secret" is one that a seal covers.
+Each filing's id names its story. The `early-` ones pass through an erasure, a forced recovery and a split,
+and the `late-` ones come after those. A text with the word "secret" is one that a seal covers.
 
 | In the archive | What it is |
 | --- | --- |
@@ -44,7 +44,8 @@ TEXTS = {
     "note": "See 8 U.S.C. § 1101 note.",
     "footnote": "The right to remain [FN1] silent is [[Page 81301]] well settled.",
     "bracket": "[T]he consti-\ntutional question is [a]ban-\ndoned.",
-    "miranda": "384 U.S. 436 (1966) MIRANDA v. ARIZONA. *437 The warning must be given. *444 Custody decides.",
+    "miranda": "384 U.S. 436 (1966) MIRANDA v. ARIZONA. "
+    "*437 The warning must be given. *444 Custody decides.",
     "citing": "Under Miranda v. Arizona, 384 U.S. 436, 444 (1966), the warning must be given.",
 }
 QUERIES = [
