@@ -135,7 +135,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=45)
     options = parser.parse_args()
 
-    def verdicts(text: str, cases: list[tuple[str, str]]) -> list[list[bool]]:
+    def verdicts(text: str, cases: list[tuple[str, str]]) -> list[bool]:
         line = json.dumps([text, [query for _, query in cases]])
         return list(json.loads(subprocess.check_output([options.verdicts], input=line, text=True)))
 
@@ -150,29 +150,29 @@ def main() -> None:
             subprocess.check_output(["soffice", "--convert-to", kind, "--outdir", options.folder, *sources])
         saved.write_text(json.dumps([read_back(source) for source in sources]))
 
-    outcomes: dict[str, dict[str, list[tuple[bool, bool]]]] = defaultdict(lambda: defaultdict(list))
+    outcomes: dict[str, dict[str, list[bool]]] = defaultdict(lambda: defaultdict(list))
     wrong = []
     for number, texts in enumerate(json.loads(saved.read_text())):
         paragraphs, notes = chosen[number]
         cases = list(queries(paragraphs, random.Random(number)))
-        clean = verdicts("\n\n".join([*paragraphs, *notes.values()]), cases)[0]
+        clean = verdicts("\n\n".join([*paragraphs, *notes.values()]), cases)
         cases = [
             case for case, matches in zip(cases, clean, strict=True) if matches != case[0].endswith("miss")
         ]
         for reader, text in texts.items():
-            for (kind, query), before, now in zip(cases, *verdicts(text, cases), strict=True):
+            for (kind, query), found in zip(cases, verdicts(text, cases), strict=True):
                 wanted = not kind.endswith("miss")
-                outcomes[reader][kind].append((before == wanted, now == wanted))
-                if now != wanted:
-                    wrong.append([number, reader, kind, query, before == wanted])
+                outcomes[reader][kind].append(found == wanted)
+                if found != wanted:
+                    wrong.append([number, reader, kind, query])
     (options.folder / "wrong.json").write_text(json.dumps(wrong))
 
-    print("Right verdicts in percent, under the fifth rules and under the newest.\n")
+    print("Right verdicts in percent.\n")
     print("| Reader |", " | ".join(f"{kind} ({len(outcomes['pypdf'][kind])})" for kind in KINDS), "|")
     print("| --- " * (1 + len(KINDS)) + "|")
     for reader, kinds in outcomes.items():
-        shares = ([100 * sum(side) / len(side) for side in zip(*kinds[kind], strict=True)] for kind in KINDS)
-        print(f"| {reader} |", " | ".join(f"{before:.1f} → {now:.1f}" for before, now in shares), "|")
+        shares = (100 * sum(kinds[kind]) / len(kinds[kind]) for kind in KINDS)
+        print(f"| {reader} |", " | ".join(f"{share:.1f}" for share in shares), "|")
 
 
 if __name__ == "__main__":

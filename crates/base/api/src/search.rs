@@ -239,11 +239,7 @@ pub enum WarningCode {
     UnmatchedValue,
     /// There was no time to check the filter.
     FilterUnchecked,
-    /// An earlier release made the commits in `at`, so `text` was read as it was then, and not as it would be today.
-    EarlierReading,
-    /// The release that made the commits in `at` had no legal ranking, so the hits are in the order of the stages.
-    EarlierRanking,
-    /// An earlier release made the commits in `at`, and this search may not repeat its answer there.
+    /// The commits in `at` are from before an upgrade. They are searched by today's rules, so the answer may differ from one given then.
     MayDiffer,
     /// `since` is from before a restore or a change of the searched field, or names commits that were lost, so every match is listed.
     UnknownSince,

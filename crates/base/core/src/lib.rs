@@ -44,7 +44,7 @@ pub use models::{Model, Models};
 pub use numbering::{Numbering, Steps};
 pub use partitioning::{Partition, Partitioning};
 pub use put_stamp::{PutStamp, PutVersion};
-pub use ranking::{FieldRoles, Formula, RankingHistory, RoleChange};
+pub use ranking::{FieldRoles, RankingHistory, RoleChange};
 pub use read_terms::{Closure, Fence, ReadTerms, WholeThrough};
 pub use rounding::round_to_bytes;
 pub use time::{InvalidTime, Timestamp};

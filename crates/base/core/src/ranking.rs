@@ -1,7 +1,7 @@
-//! What the legal ranking depends on, besides the filings: its formula, and the roles of fields.
+//! What the legal ranking depends on, besides the filings: the roles of fields.
 //!
-//! Both follow from the keyword commit that a search pins. So a hold repeats its answers after an upgrade, and after an
-//! admin has given a role to another field.
+//! They follow from the keyword commit that a search pins. So a hold repeats its answers after an admin has given a role
+//! to another field.
 
 use std::sync::{Arc, LazyLock};
 
@@ -74,16 +74,7 @@ impl RoleChange {
     }
 }
 
-/// How a search that asks for the legal ranking is ordered. A released formula never changes: a better one is a new
-/// variant, for the commits that its release makes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Formula {
-    /// As if the search had not asked. The release that made the commit had no other ranking.
-    Stages,
-    First,
-}
-
-/// The formula and the roles at every commit of the keyword index.
+/// The roles at every commit of the keyword index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RankingHistory {
     /// The last commit of a release that had no legal ranking.
@@ -95,10 +86,6 @@ pub struct RankingHistory {
 impl RankingHistory {
     /// Every barrier carries all the changes.
     pub const MOST_CHANGES: usize = 100;
-
-    pub fn formula_at(&self, commit: Commit) -> Formula {
-        if commit <= self.last_without_formula { Formula::Stages } else { Formula::First }
-    }
 
     pub fn roles_at(&self, commit: Commit) -> &Arc<FieldRoles> {
         self.changes.iter().rfind(|(from, _)| *from <= commit).map_or(&DEFAULT_ROLES, |(_, roles)| roles)

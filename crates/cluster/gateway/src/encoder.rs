@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tidemark_api::{ApiError, MadeBy, SearchRequest, Tokens, Vector};
 use tidemark_core::{Index, Models};
 use tidemark_env::{Env, Lane};
-use tidemark_text::Release;
+
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
@@ -36,7 +36,6 @@ pub async fn complete(
     env: &Env,
     models: Option<&Models>,
     encoder: Option<&Arc<dyn QueryEncoder>>,
-    release: Option<Release>,
 ) -> Result<SearchRequest, ApiError> {
     let brought = [(Index::Dense, request.vector.is_some()), (Index::Token, request.tokens.is_some())];
     for (index, _) in brought.into_iter().filter(|&(_, present)| present) {
@@ -59,7 +58,7 @@ pub async fn complete(
     }
     let encode = env.run(Lane::Search, move || {
         let text = request.text.as_deref().unwrap_or_default();
-        let query = parse_query(text, request.syntax, release)?;
+        let query = parse_query(text, request.syntax)?;
         let sought = query.sought();
         // With no word, nothing matches. Operators mean nothing to a model, and to it a word after NOT is a
         // word wanted.

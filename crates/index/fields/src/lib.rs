@@ -32,4 +32,4 @@ pub use segment::FieldsSegment;
 pub use sweep::{PIECE_ROWS, bytes_within};
 pub use tagging::{NO_VALUE, SEVERAL, Tagging};
 pub use values::{Ranks, SortKey};
-pub use words::{FIELD_RULES, FieldWords};
+pub use words::FieldWords;

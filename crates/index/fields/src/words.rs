@@ -8,7 +8,7 @@ use std::{borrow::Cow, collections::BTreeMap, iter, mem};
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use tidemark_segment::Stopped;
-use tidemark_text::{Condition, Pattern, Query, Rules, Term, TermId, Words};
+use tidemark_text::{Condition, Pattern, Query, Term, TermId, Words};
 
 use crate::{
     FieldsSegment,
@@ -16,8 +16,6 @@ use crate::{
     term,
 };
 
-/// Holds repeat searches, so values are split by these rules whatever later ones do for texts.
-pub const FIELD_RULES: Rules = Rules::Sixth;
 const VALUES_BETWEEN_CHECKS: usize = 1 << 10;
 const BYTES_BETWEEN_CHECKS: usize = 16 << 10;
 const BYTES_A_STEP: usize = 32 << 10;
@@ -67,7 +65,7 @@ impl WordIndexDraft {
         while self.read < field.term_count() && bytes < BYTES_A_STEP {
             let (place, term) = (self.read as u32, field.term(self.read));
             let value = term::spelled(term);
-            let mut words = Words::under(FIELD_RULES, &value);
+            let mut words = Words::new(&value);
             while let Some(word) = words.next_word() {
                 match lists.get_mut(word.text) {
                     Some(list) => list.extend((list.last() != Some(&place)).then_some(place)),
@@ -248,7 +246,7 @@ impl<'a> FieldWords<'a> {
                     && (!condition.needs_positions() || {
                         let value = self.value(place);
                         unchecked_bytes += value.len();
-                        tester.get_or_insert_with(|| query.tester()).matches(&value, FIELD_RULES)
+                        tester.get_or_insert_with(|| query.tester()).matches(&value)
                     })
             });
             unchecked_bytes += list_count;

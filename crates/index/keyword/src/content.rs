@@ -1,5 +1,5 @@
 //! A filing as it travels from the gateway: a version, the length of its fields, the fields, and its text as
-//! one zstd frame. From version 2, a byte before the frame names the rules for words, and is stored with it.
+//! one zstd frame.
 //!
 //! A short text's frame uses a fixed dictionary, and says so in its header. That brings its entropy tables along,
 //! and making those was most of the cost of packing or unpacking it.
@@ -7,24 +7,20 @@
 //! The gateway compresses, which is the dearest step, once for all replicas. They store the frame as it is
 //! and merges copy it. Splitting into words is left to them: it costs less than sending the words too.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, ops::RangeInclusive};
 
 use bytes::Bytes;
 use tidemark_core::{Digest, limits::MAX_TEXT_BYTES};
 use tidemark_segment::Damaged;
-use tidemark_text::Rules;
+
 use zstd::{
     bulk::Compressor,
     zstd_safe::{DCtx, DDict},
 };
 
-const VERSION: u8 = 6;
-/// These precede the frame of a text under [`Rules::Second`] and later ones. No zstd frame begins with any.
-const SECOND_RULES: u8 = 2;
-const THIRD_RULES: u8 = 3;
-const FOURTH_RULES: u8 = 4;
-const FIFTH_RULES: u8 = 5;
-const SIXTH_RULES: u8 = 6;
+const VERSION: u8 = 7;
+/// In these versions, the number also precedes the frame, and is stored with it. No zstd frame begins with any of them.
+const LABELLED: RangeInclusive<u8> = 2..=6;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 /// Part of the stored format, so it may never change. benchmarks/text_dictionary.py says what it was made from.
 const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
@@ -76,29 +72,16 @@ impl Unpacker {
 
 /// Makes the content of a put. `fields_json` is kept as it is.
 pub fn encode(text: &str, fields_json: &str) -> Bytes {
-    encode_under(Rules::NEWEST, text, fields_json)
-}
-
-/// As [`encode`], for a copy of a row, which must be split as the row was.
-pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
     let frame = COMPRESSORS
         .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
     let frame = frame.expect("any text compresses");
-    assemble(rules, &frame, fields_json)
+    assemble(&frame, fields_json)
 }
 
 /// The content of a put whose text is compressed already.
-pub(crate) fn assemble(rules: Rules, frame: &[u8], fields_json: &str) -> Bytes {
-    let (version, label): (u8, &[u8]) = match rules {
-        Rules::First => (1, &[]),
-        Rules::Second => (2, &[SECOND_RULES]),
-        Rules::Third => (3, &[THIRD_RULES]),
-        Rules::Fourth => (4, &[FOURTH_RULES]),
-        Rules::Fifth => (5, &[FIFTH_RULES]),
-        Rules::Sixth => (VERSION, &[SIXTH_RULES]),
-    };
+pub(crate) fn assemble(frame: &[u8], fields_json: &str) -> Bytes {
     let fields_length = (fields_json.len() as u32).to_le_bytes();
-    [&[version][..], &fields_length, fields_json.as_bytes(), label, frame].concat().into()
+    [&[VERSION][..], &fields_length, fields_json.as_bytes(), frame].concat().into()
 }
 
 /// zstd takes the dictionary's tables for a short text however badly they fit, and they give long codes to the bytes that
@@ -137,22 +120,18 @@ pub(crate) fn split(content: &[u8]) -> Result<(&str, &[u8]), Damaged> {
     Ok((str::from_utf8(fields).map_err(|_| MALFORMED)?, frame))
 }
 
-/// The rules that a compressed text is split by, and its frame.
-pub(crate) fn rules_of(stored: &[u8]) -> (Rules, &[u8]) {
+/// The frame of a compressed text.
+pub(crate) fn frame_of(stored: &[u8]) -> &[u8] {
     match stored {
-        [SECOND_RULES, frame @ ..] => (Rules::Second, frame),
-        [THIRD_RULES, frame @ ..] => (Rules::Third, frame),
-        [FOURTH_RULES, frame @ ..] => (Rules::Fourth, frame),
-        [FIFTH_RULES, frame @ ..] => (Rules::Fifth, frame),
-        [SIXTH_RULES, frame @ ..] => (Rules::Sixth, frame),
-        frame => (Rules::First, frame),
+        [label, frame @ ..] if LABELLED.contains(label) => frame,
+        frame => frame,
     }
 }
 
 /// The size of a put's fields and unpacked text, which is what indexing it costs. Zero if the content is malformed.
 pub fn text_bytes(content: &[u8]) -> usize {
     split(content)
-        .and_then(|(fields, stored)| Ok(fields.len() + unpacked_bytes(rules_of(stored).1)?))
+        .and_then(|(fields, stored)| Ok(fields.len() + unpacked_bytes(frame_of(stored))?))
         .unwrap_or(0)
 }
 
@@ -167,7 +146,7 @@ pub(crate) fn prefetch(stored: &[u8]) {
 }
 
 pub(crate) fn decompress(stored: &[u8]) -> Result<String, Damaged> {
-    let (_, frame) = rules_of(stored);
+    let frame = frame_of(stored);
     let size = unpacked_bytes(frame)?;
     let text = UNPACKER.with_borrow_mut(|unpacker| unpacker.unpack(frame, size));
     text.and_then(|text| String::from_utf8(text).ok()).ok_or(MALFORMED)

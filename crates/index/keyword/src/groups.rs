@@ -1,7 +1,7 @@
 //! Finds the rows that have a group, such as an unquoted citation.
 
 use tidemark_segment::Stopped;
-use tidemark_text::{Mark, Pattern, Places, Query, Rules, Term, TermId};
+use tidemark_text::{Mark, Pattern, Places, Query, Term, TermId};
 
 use crate::{KeywordSegment, Probe, Stop};
 
@@ -67,9 +67,5 @@ impl Places for RowPlaces<'_> {
         self.marks[mark as usize]
             .get_or_insert_with(|| Probe::of_mark(self.segment, mark))
             .positions(self.row)
-    }
-
-    fn rules(&self) -> Rules {
-        self.segment.rules(self.row)
     }
 }

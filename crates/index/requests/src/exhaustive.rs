@@ -77,8 +77,6 @@ pub struct Group(DocKey);
 pub struct Grouping {
     /// A document with no value in the first is in no group. In the others, having none is a value like any other.
     pub fields: Vec<String>,
-    /// Version 0.4.0 took a blank text for a value, and its holds still do.
-    pub groups_blanks: bool,
 }
 
 impl Grouping {
@@ -86,7 +84,7 @@ impl Grouping {
 
     /// Whether this value of the first field puts a document in a group.
     pub fn groups(&self, value: &str) -> bool {
-        self.groups_blanks || !value.is_empty()
+        !value.is_empty()
     }
 
     /// Each of `values` is as filters spell it. For a list, it is the first element by bytes.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::FieldRoles;
-use tidemark_fields::{FIELD_RULES, values_of};
+use tidemark_fields::values_of;
 use tidemark_text::{Words, citations_in};
 
 /// Of a filing's own citations, and of the words in one.
@@ -33,7 +33,7 @@ fn folded(values: &[Cow<'_, str>]) -> String {
     let mut count = 0;
     let mut add = |citation: &str| {
         let start = lines.len();
-        let mut words = Words::under(FIELD_RULES, citation);
+        let mut words = Words::new(citation);
         let mut length = 0;
         while let Some(word) = words.next_word() {
             lines.extend([if length == 0 { "" } else { " " }, word.text]);

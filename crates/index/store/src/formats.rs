@@ -174,7 +174,7 @@ impl IndexFormat for KeywordFormat {
     }
 
     fn encode(&self, row: u32) -> Bytes {
-        tidemark_keyword::encode_under(self.text.rules(row), &self.text.text(row), self.text.fields(row))
+        tidemark_keyword::encode(&self.text.text(row), self.text.fields(row))
     }
 }
 

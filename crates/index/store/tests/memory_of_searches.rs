@@ -95,8 +95,7 @@ fn sorts_facets_groups_and_look_ups_take_little_memory_for_each_match() {
     for (field, other) in [("f", "court"), ("court", "f")] {
         count("a facet", vec![FacetWanted { field: field.into(), from: "5".into() }], None);
         for fields in [&[][..], &[other], &[field, other]] {
-            let grouping =
-                Grouping { fields: fields.iter().map(|&it| it.into()).collect(), groups_blanks: false };
+            let grouping = Grouping { fields: fields.iter().map(|&it| it.into()).collect() };
             let page = |after, only| {
                 let collapse = (!fields.is_empty()).then(|| Collapse { grouping: grouping.clone(), only });
                 let page = PageWanted {
@@ -122,7 +121,7 @@ fn sorts_facets_groups_and_look_ups_take_little_memory_for_each_match() {
         }
     }
 
-    let mut name = CaseName::find("State v. Roe", None).unwrap();
+    let mut name = CaseName::find("State v. Roe").unwrap();
     name.words.iter_mut().for_each(|word| word.weight = 10);
     for citations in [None, Some(Arc::new(Query::parse("roe", Syntax::Legal).unwrap()))] {
         let call = LookUp {

@@ -2,8 +2,6 @@
 //!
 //! With no dictionary, some forms are no words: `parties` gives `partie` beside `party`. Those find nothing, and do no harm.
 //! The rules only have to avoid forms that are other words, as `Cas.` would be for `cases`.
-//!
-//! A held search must find what it did before, so a change here is a new [`Inflection`].
 
 /// Shorter words are initials and particles, apart from those in [`IRREGULAR`].
 const LEAST_LETTERS: usize = 3;
@@ -33,20 +31,13 @@ const FALSE_PLURALS: &str = "alexis annis antis apis aris atlantis bonus bris ca
     gratis gravis jactus levis litis luis mentis minis morbis mortis omnis pais partis quis regis reis situs suis \
     transitus usus";
 
-const LATER_IRREGULAR: &str = "summons/summonses atlas/atlases canvas/canvases quiz/quizzes iris/irises leaf/leaves loaf/loaves \
+const MORE_IRREGULAR: &str = "summons/summonses atlas/atlases canvas/canvases quiz/quizzes iris/irises leaf/leaves loaf/loaves \
     hoof/hooves scarf/scarves stimulus/stimuli nucleus/nuclei radius/radii fungus/fungi terminus/termini stratum/strata \
     bacterium/bacteria consortium/consortia symposium/symposia vertebra/vertebrae";
 
 /// These are irregular at the end of a longer word too.
 const IRREGULAR_ENDINGS: &str =
     "child/children wife/wives knife/knives shelf/shelves tooth/teeth foot/feet wolf/wolves";
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Inflection {
-    /// The rules of version 0.4.0.
-    First,
-    Second,
-}
 
 fn pairs(list: &str) -> impl Iterator<Item = (&str, &str)> {
     list.split(' ').filter_map(|pair| pair.split_once('/')).flat_map(|(one, many)| [(one, many), (many, one)])
@@ -57,22 +48,20 @@ fn is_listed(word: &str, list: &str) -> bool {
 }
 
 /// The forms of a folded word, other than itself. If one word is a form of another, the reverse holds too.
-pub(crate) fn other_forms(word: &str, rules: Inflection) -> Vec<String> {
-    let mut forms = regular_plurals(word, rules);
+pub(crate) fn other_forms(word: &str) -> Vec<String> {
+    let mut forms = regular_plurals(word);
     for (plural, singular) in [("s", ""), ("es", ""), ("ies", "y"), ("ses", "sis"), ("men", "man")] {
         let singular = word.strip_suffix(plural).map(|stem| format!("{stem}{singular}"));
         forms.extend(
-            singular.filter(|singular| regular_plurals(singular, rules).iter().any(|plural| plural == word)),
+            singular.filter(|singular| regular_plurals(singular).iter().any(|plural| plural == word)),
         );
     }
     let listed = |list| pairs(list).filter(|&(one, _)| one == word).map(|(_, other)| other.to_owned());
     forms.extend(listed(IRREGULAR));
-    if rules == Inflection::Second {
-        let compounds = pairs(IRREGULAR_ENDINGS)
-            .filter_map(|(one, other)| Some(format!("{}{other}", word.strip_suffix(one)?)));
-        for form in listed(LATER_IRREGULAR).chain(compounds) {
-            forms.extend((!forms.contains(&form)).then_some(form));
-        }
+    let compounds = pairs(IRREGULAR_ENDINGS)
+        .filter_map(|(one, other)| Some(format!("{}{other}", word.strip_suffix(one)?)));
+    for form in listed(MORE_IRREGULAR).chain(compounds) {
+        forms.extend((!forms.contains(&form)).then_some(form));
     }
     forms
 }
@@ -83,23 +72,21 @@ fn may_inflect(word: &str) -> bool {
         && !is_listed(word, UNINFLECTED)
 }
 
-fn regular_plurals(word: &str, rules: Inflection) -> Vec<String> {
+fn regular_plurals(word: &str) -> Vec<String> {
     if !may_inflect(word) {
         return Vec::new();
     }
     let with = |dropped: usize, ending: &str| format!("{}{ending}", &word[..word.len() - dropped]);
-    let is_second = rules == Inflection::Second;
+
     let mut plurals = match word.as_bytes() {
         // Spelling does not tell `monarchs` from `marches`, nor `memos` from `mottoes`.
-        [.., b'c', b'h'] | [_, _, _, _, .., b'o'] if is_second => vec![with(0, "es"), with(0, "s")],
+        [.., b'c', b'h'] | [_, _, _, _, .., b'o'] => vec![with(0, "es"), with(0, "s")],
         // `Various` and `famous` are no plurals.
-        [.., b'i' | b'u']
-            if is_second && (!word.ends_with("ou") || is_listed(word, "mou iou bayou caribou")) =>
-        {
+        [.., b'i' | b'u'] if !word.ends_with("ou") || is_listed(word, "mou iou bayou caribou") => {
             vec![with(0, "s")]
         }
         [_, _, .., b's', b'i', b's'] => vec![with(2, "es")],
-        [.., b's', b's'] | [_, _, _, .., b'u', b's'] | [.., b'x' | b'z'] | [.., b'c' | b's', b'h'] => {
+        [.., b's', b's'] | [_, _, _, .., b'u', b's'] | [.., b'x' | b'z'] | [.., b's', b'h'] => {
             vec![with(0, "es")]
         }
         // A word in `s` is taken for a plural, and few nouns end in `i` or `u`.
@@ -108,7 +95,7 @@ fn regular_plurals(word: &str, rules: Inflection) -> Vec<String> {
         b"man" | [_, _, .., b'm', b'a', b'n'] => vec![with(2, "en"), with(0, "s")],
         _ => vec![with(0, "s")],
     };
-    plurals.retain(|plural| may_inflect(plural) && !(is_second && is_listed(plural, FALSE_PLURALS)));
+    plurals.retain(|plural| may_inflect(plural) && !is_listed(plural, FALSE_PLURALS));
     plurals
 }
 
@@ -118,8 +105,7 @@ mod tests {
 
     fn are_forms(pair: &str) -> [bool; 2] {
         let (one, other) = pair.split_once('/').unwrap();
-        [(one, other), (other, one)]
-            .map(|(word, form)| other_forms(word, Inflection::Second).iter().any(|found| found == form))
+        [(one, other), (other, one)].map(|(word, form)| other_forms(word).iter().any(|found| found == form))
     }
 
     #[test]
@@ -137,10 +123,6 @@ mod tests {
         let pairs = "new/news doe/does cas/cases los/loses us/uses rat/rates it/its men/mens oman/omen les/less car/cares \
             corp/corps situ/situs transitu/transitus sui/suis qui/quis pari/paris sho/shoes cano/canoes";
         pairs.split(' ').for_each(|pair| assert_eq!(are_forms(pair), [false; 2], "{pair}"));
-        assert!(
-            ["the", "of", "1983", "10b", "été"]
-                .iter()
-                .all(|word| other_forms(word, Inflection::Second).is_empty())
-        );
+        assert!(["the", "of", "1983", "10b", "été"].iter().all(|word| other_forms(word).is_empty()));
     }
 }

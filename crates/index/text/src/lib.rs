@@ -21,9 +21,9 @@ pub use matching::Places;
 pub use name::{CaseName, Likeness, NameWord, Sameness};
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
-    Authorities, Citing, Condition, Connector, EarlierQuery, FieldName, FieldQuery, Fielded, Manner, Pattern,
-    Problem, Query, QueryError, Reach, Release, Slot, Syntax, Term, TermId, Tester, citations_in,
+    Authorities, Citing, Condition, Connector, FieldName, FieldQuery, Fielded, Manner, Pattern, Problem,
+    Query, QueryError, Reach, Slot, Syntax, Term, TermId, Tester, citations_in,
 };
 pub use snippet::{Passage, Snippet, Snippets, snippet};
 pub use statistics::Statistics;
-pub use words::{List, Mark, Marks, Rules, Unit, Word, Words, for_each_word, query_words, words};
+pub use words::{List, Mark, Marks, Unit, Word, Words, for_each_word, query_words, words};

@@ -1,7 +1,7 @@
 //! Decides a condition for one document, from the positions of its words.
 
 use crate::{
-    Condition, Connector, Mark, Pattern, Rules, TermId,
+    Condition, Connector, Mark, Pattern, TermId,
     phrase::{has_phrase, has_spelled, phrase_spans, spelled_spans},
     reach::Partners,
     spans::Spans,
@@ -15,9 +15,6 @@ pub trait Places {
 
     /// The positions of the words that have a mark.
     fn marked(&mut self, mark: Mark) -> &[u32];
-
-    /// Those that it was split by. It may have to read the text, so it is seldom asked.
-    fn rules(&self) -> Rules;
 }
 
 /// A pass over fewer positions takes microseconds, and is not worth a look at the clock.
@@ -59,10 +56,6 @@ impl<P: Places, E> Places for Stoppable<'_, P, E> {
 
     fn marked(&mut self, mark: Mark) -> &[u32] {
         self.places.marked(mark)
-    }
-
-    fn rules(&self) -> Rules {
-        self.places.rules()
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Release, Rules, Words,
+    Words,
     citations::{VERSUS, is_year},
     query::{NAME_WORDS, RAILROAD},
 };
@@ -24,8 +24,8 @@ pub struct CaseName {
     pub words: Vec<NameWord>,
     /// It has `v.`, `In re` or the like. Other words are a name only if a title has just those.
     pub is_marked: bool,
-    /// All the words around it, which a title may equal. Version 0.4.0 did not put such a title first, and has none.
-    text: Option<String>,
+    /// All the words around it, which a title may equal.
+    text: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,33 +74,30 @@ impl CaseName {
     /// The first name in a text that has no citation, with weights of 1.
     ///
     /// For example, it is the three capitalised words of `what did Miranda v. Arizona hold`.
-    pub fn find(text: &str, release: Option<Release>) -> Option<Self> {
-        if release.is_some() {
-            return Self::within(text, false);
-        }
+    pub fn find(text: &str) -> Option<Self> {
         let stretches = between_dates(text);
         let is_alone = stretches[1..].iter().all(|rest| !rest.contains(char::is_alphanumeric));
-        let mut names = stretches.iter().filter_map(|stretch| Self::within(stretch, true));
+        let mut names = stretches.iter().filter_map(|stretch| Self::within(stretch));
         names.find(|name| name.is_marked || is_alone)
     }
 
-    fn within(text: &str, is_newest: bool) -> Option<Self> {
+    fn within(text: &str) -> Option<Self> {
         let mut reader = Words::of_query(text);
         let mut capitalised_end = None;
         let written = std::iter::from_fn(|| {
             let word = reader.next_word()?;
             let raw = &text[word.start..word.end];
             // The `t` of `At&t` and the `n` of `Ass'n` go with their capitals.
-            let gap = capitalised_end.and_then(|end| text.get(end..word.start)).filter(|_| is_newest);
+            let gap = capitalised_end.and_then(|end| text.get(end..word.start));
             let has_capital = raw.contains(|sign: char| sign.is_uppercase() || sign.is_ascii_digit())
                 || matches!(gap, Some("&" | "'" | "’"));
             capitalised_end = has_capital.then_some(word.end);
             Some((word.text.to_owned(), has_capital && !matches!(raw, "AND" | "OR" | "NOT" | "BUT")))
         });
         let mut words = Vec::from_iter(written);
-        let text = is_newest.then(|| plainly(words.iter().take(2 * MOST_WORDS).map(|it| &it.0)));
+        let text = plainly(words.iter().take(2 * MOST_WORDS).map(|it| &it.0));
         let versus = (1..words.len().saturating_sub(1)).find(|&at| VERSUS.contains(&words[at].0.as_str()));
-        if is_newest && versus.is_some_and(|at| at + 2 < words.len()) {
+        if versus.is_some_and(|at| at + 2 < words.len()) {
             words.pop_if(|last| is_year(&last.0));
         }
         let is_marker = |pair: &[Written]| MARKERS.contains(&[&*pair[0].0, &*pair[1].0]);
@@ -119,7 +116,7 @@ impl CaseName {
                 // In lower case, `motion to dismiss` is a subject though a filing has that title.
                 let is_like_a_name = matches!(&words[..], [first, .., last] if first.0 == "the" || ["case", "cases"].contains(&&*last.0));
                 let fits = words.len() <= MOST_UNMARKED_WORDS
-                    && ((is_newest && is_like_a_name) || words.iter().all(is_capitalised));
+                    && (is_like_a_name || words.iter().all(is_capitalised));
                 (fits.then_some(&words[..])?, &words[..0])
             }
         };
@@ -127,7 +124,7 @@ impl CaseName {
         for (party, is_after_versus) in [(first, false), (second, true)] {
             for (at, (text, _)) in party.iter().enumerate().take(MOST_WORDS + 1) {
                 if !name.words.iter().any(|it| it.text == *text && it.is_after_versus == is_after_versus) {
-                    let others = if is_newest { other_spellings(party, at) } else { Vec::new() };
+                    let others = other_spellings(party, at);
                     name.words.push(NameWord { text: text.clone(), others, is_after_versus, weight: 1 });
                 }
             }
@@ -135,17 +132,12 @@ impl CaseName {
         (1..=MOST_WORDS).contains(&name.words.len()).then_some(name)
     }
 
-    /// Whether it was read as this release reads it.
-    pub fn is_newest(&self) -> bool {
-        self.text.is_some()
-    }
-
     pub fn weight(&self) -> u32 {
         self.words.iter().map(|word| word.weight).sum()
     }
 
-    pub fn likeness(&self, title: &str, rules: Rules) -> Likeness {
-        let mut reader = Words::under(rules, title);
+    pub fn likeness(&self, title: &str) -> Likeness {
+        let mut reader = Words::new(title);
         let all = Vec::from_iter(std::iter::from_fn(|| reader.next_word().map(|word| word.text.to_owned())));
         let is_versus = |at: usize| at > 0 && VERSUS.contains(&all[at].as_str());
         let sides = all.split_at((0..all.len()).find(|&at| is_versus(at)).map_or(all.len(), |at| at + 1));
@@ -161,10 +153,12 @@ impl CaseName {
         let counted = (0..all.len()).filter(|&at| !is_versus(at));
         let (length, shared) =
             (counted.clone().count(), counted.filter(|&at| had.contains(&&*all[at])).count());
-        let sameness = match &self.text {
-            Some(text) if *text == plainly(all.iter()) => Sameness::Text,
-            Some(_) if shared == length && self.words.iter().all(is_on_its_side) => Sameness::Words,
-            _ => Sameness::None,
+        let sameness = if self.text == plainly(all.iter()) {
+            Sameness::Text
+        } else if shared == length && self.words.iter().all(is_on_its_side) {
+            Sameness::Words
+        } else {
+            Sameness::None
         };
         Likeness {
             anywhere: share(&|own| has(&all, own)),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use crate::{List, Mark, Places, Rules, Slot, TermId, spans::Span, words::MAX_PRINTED_WORDS};
+use crate::{List, Mark, Places, Slot, TermId, spans::Span, words::MAX_PRINTED_WORDS};
 
 /// The most positions from the end of a word to the next. A running header, a rejoined word, a footnote's number and
 /// two editions' page marks may all stand between.
@@ -223,15 +223,6 @@ impl Interruptions {
             if let Some(sign) = slots[0].sign.filter(|_| index == 1 && is_start) {
                 for spelling in &slot.spellings {
                     let alone = self.run(None, spelling, false, places);
-                    // Older rules do not mark every section, so a sign that the query has is taken on trust.
-                    let is_written = slots[0].spellings[0].is_empty();
-                    if is_written
-                        && !alone.is_empty()
-                        && places.marked(sign).is_empty()
-                        && places.rules() < Rules::Fourth
-                    {
-                        spans.extend(&alone);
-                    }
                     for mark in [sign].into_iter().chain(slots[0].list.map(|list| list.marks()[1])) {
                         let marked = places.marked(mark);
                         spans.extend(alone.iter().filter(|span| marked.binary_search(&span.first).is_ok()));

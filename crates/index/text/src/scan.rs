@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use foldhash::{HashMap, HashMapExt};
 
-use crate::{Mark, Marks, Places, Query, Rules, Term, TermId, Words};
+use crate::{Mark, Marks, Places, Query, Term, TermId, Words};
 
 /// Few filings have more words. The offsets of the largest would take 64 MB, on each core that reads it.
 const KEPT_OFFSETS: usize = 1 << 16;
@@ -20,7 +20,6 @@ pub(crate) struct Scan<'q> {
     alike: Vec<TermId>,
     positions: Vec<Vec<u32>>,
     marked: [Vec<u32>; Mark::ALL.len()],
-    rules: Rules,
 }
 
 /// A word's place in [`Scan::lengths`], and its bit there.
@@ -45,24 +44,14 @@ impl<'q> Scan<'q> {
         };
         let alike = terms.iter().enumerate().map(add).collect();
         let positions = vec![Vec::new(); terms.len()];
-        Self {
-            offsets: Vec::new(),
-            exact,
-            roots,
-            lengths,
-            alike,
-            positions,
-            marked: Default::default(),
-            rules: Rules::NEWEST,
-        }
+        Self { offsets: Vec::new(), exact, roots, lengths, alike, positions, marked: Default::default() }
     }
 
     /// Forgets the last text, and finds the terms in this one.
-    pub fn read(&mut self, text: &str, rules: Rules) {
-        self.rules = rules;
+    pub fn read(&mut self, text: &str) {
         self.offsets.clear();
         self.positions.iter_mut().chain(&mut self.marked).for_each(Vec::clear);
-        let mut words = Words::under(rules, text);
+        let mut words = Words::new(text);
         for position in 0.. {
             let Some((word, marks)) = words.next_with_marks() else { break };
             if self.offsets.len() < KEPT_OFFSETS {
@@ -88,7 +77,7 @@ impl<'q> Scan<'q> {
         if end <= KEPT_OFFSETS || self.offsets.len() < KEPT_OFFSETS {
             return self.offsets[first..end.min(self.offsets.len())].to_vec();
         }
-        let mut words = Words::under(self.rules, text);
+        let mut words = Words::new(text);
         std::iter::from_fn(|| words.next_word().map(|word| (word.start, word.end)))
             .take(end)
             .skip(first)
@@ -111,9 +100,5 @@ impl Places for Scan<'_> {
 
     fn marked(&mut self, mark: Mark) -> &[u32] {
         &self.marked[mark as usize]
-    }
-
-    fn rules(&self) -> Rules {
-        self.rules
     }
 }

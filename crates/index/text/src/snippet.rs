@@ -4,7 +4,7 @@
 
 mod elsewhere;
 mod endnotes;
-mod first_pages;
+
 mod passages;
 mod star_pages;
 
@@ -14,7 +14,7 @@ pub use passages::Passage;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Condition, Mark, Pattern, Places, Query, Rules, TermId,
+    Condition, Mark, Pattern, Places, Query, TermId,
     matching::{distinct, unless_stopped},
     phrase::{Interruptions, phrase_spans},
     scan::Scan,
@@ -84,7 +84,7 @@ struct Match {
 /// The passage of `text` with the most telling matches, or its beginning if there are none.
 /// It gives up as [`Condition::holds`] does.
 pub fn snippet<E>(query: &Query, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<Snippet, E> {
-    Snippets::new(query).of(text, Rules::NEWEST, stop)
+    Snippets::new(query).of(text, stop)
 }
 
 /// Makes the snippets of one query's hits, working out only once what they share.
@@ -111,15 +111,10 @@ impl<'q> Snippets<'q> {
         Self::new(self.query)
     }
 
-    /// As [`snippet`], for a filing that was split into words by `rules`.
-    pub fn of<E>(
-        &mut self,
-        text: &str,
-        rules: Rules,
-        stop: &mut dyn FnMut() -> Result<(), E>,
-    ) -> Result<Snippet, E> {
+    /// As [`snippet`].
+    pub fn of<E>(&mut self, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<Snippet, E> {
         let Self { query, parts: [telling, common], scan } = self;
-        scan.read(text, rules);
+        scan.read(text);
         let (mut matches, weights) = unless_stopped(scan, stop, |places| {
             let found = match_parts(query, telling, places);
             if found.0.is_empty() { match_parts(query, common, places) } else { found }
@@ -150,7 +145,7 @@ fn nearby_positions(window: Option<Span>, matches: &[Match], words: u32, slack: 
 /// The run of matches that the snippet shows, and its weight.
 fn window(query: &Query, matches: &[Match], weights: &[u32]) -> Option<(u32, Span)> {
     let mut best = best_window(matches, weights, WORDS - LEAD_WORDS);
-    if query.binds() && !query.has_first_snippets {
+    if query.binds() {
         let stretched = best_window(matches, weights, STRETCHED_WORDS - LEAD_WORDS);
         best = stretched.filter(|stretched| best.is_some_and(|best| stretched.0 > best.0)).or(best);
     }
@@ -203,10 +198,7 @@ fn cut(
     let mut highlights: Vec<[u32; 2]> = Vec::new();
     let interruptions = Interruptions::of(scan);
     let shown = matches.iter().filter(|found| found.span.last >= first && found.span.first <= last);
-    // Holds of filings under earlier rules keep their highlights.
-    let parts =
-        |span| if scan.rules() >= Rules::Fifth { interruptions.around_footnotes(span) } else { vec![span] };
-    let mut marked = Vec::from_iter(shown.flat_map(|found| parts(found.span)));
+    let mut marked = Vec::from_iter(shown.flat_map(|found| interruptions.around_footnotes(found.span)));
     marked.sort();
     for span in marked {
         let from = code_point(offsets_of(span.first).0);
@@ -237,11 +229,8 @@ fn parts_of(query: &Query) -> [Vec<Part<'_>>; 2] {
         });
     }
     let plain = (0..plain_uses.len()).filter(|&term| plain_uses[term] > 0);
-    let is_common = |&id: &TermId| {
-        !query.has_first_snippets
-            && !query.terms()[id].root
-            && COMMON_WORDS.contains(&query.terms()[id].text.as_str())
-    };
+    let is_common =
+        |&id: &TermId| !query.terms()[id].root && COMMON_WORDS.contains(&query.terms()[id].text.as_str());
     let (common, plain): (Vec<_>, Vec<_>) = plain.partition(is_common);
     // Unquoted words stand in the condition too, if they are what finds the filing.
     let is_common_word = |pattern: &&Pattern| {

@@ -1,9 +1,9 @@
 //! Conditions on fields in a query's text.
 
 use proptest::prelude::*;
-use tidemark_text::{Fielded, Manner, Problem, Query, Release, Syntax};
+use tidemark_text::{Fielded, Manner, Problem, Query, Syntax};
 
-const BESIDE_A_FIELD: Manner = Manner { release: None, plurals: false, is_operand: true };
+const BESIDE_A_FIELD: Manner = Manner { plurals: false, is_operand: true };
 
 fn understood(text: &str) -> Result<Option<String>, Problem> {
     let fielded = Fielded::of(text).map_err(|error| error.problem)?;
@@ -104,17 +104,6 @@ fn a_prefix_that_would_miss_part_of_its_item_is_refused() {
     for text in ["lien -#fees", "#(fees OR costs)", "lien !#\"late fees\""] {
         assert_eq!(Query::understand(text, Syntax::Legal).unwrap_err().problem, Problem::MisplacedExactMark);
     }
-}
-
-#[test]
-fn a_hold_of_0_4_0_keeps_its_reading() {
-    let release = Some(Release::Fourth);
-    for (text, field) in [("ti(roe and wade)", "roe and wade"), ("citation:367 U.S. 643", "367")] {
-        assert_eq!(Fielded::as_of(text, release).unwrap().unwrap().fields[0].text, field);
-    }
-    let manner = Manner { release, plurals: true, is_operand: false };
-    let (query, _) = Query::understand_as("dui corps -#fees", Syntax::Legal, manner).unwrap();
-    assert_eq!(["DUIs", "Corp.", "fees"].map(|text| query.matches(text)), [false, true, true]);
 }
 
 proptest! {

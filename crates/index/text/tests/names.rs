@@ -1,25 +1,18 @@
-//! Case names beside signs, sections and fields, and the titles that they find. Holds of 0.4.0 keep that version's readings.
+//! Case names beside signs, sections and fields, and the titles that they find.
 
-use tidemark_text::{
-    Authorities, CaseName, Fielded, Manner, Problem, Query, Release, Rules, Sameness, Syntax,
-};
+use tidemark_text::{Authorities, CaseName, Fielded, Manner, Problem, Query, Sameness, Syntax};
 
-const RELEASES: [Option<Release>; 2] = [None, Some(Release::Fourth)];
-
-fn understood(text: &str, release: Option<Release>) -> Result<String, Problem> {
-    let fielded = Fielded::as_of(text, release).map_err(|error| error.problem)?;
-    let manner = Manner { release, plurals: false, is_operand: fielded.is_some() && release.is_none() };
+fn understood(text: &str) -> Result<String, Problem> {
+    let fielded = Fielded::of(text).map_err(|error| error.problem)?;
+    let manner = Manner { plurals: false, is_operand: fielded.is_some() };
     let rest = fielded.as_ref().map_or(text, |it| &it.rest);
     let (_, rest) = Query::understand_as(rest, Syntax::Legal, manner).map_err(|error| error.problem)?;
     Ok(fielded.map_or(rest.clone(), |it| it.understood(&rest)))
 }
 
-/// Each text is read so, and was read otherwise by 0.4.0.
-fn assert_corrected(cases: &[(&str, Result<&str, Problem>)]) {
+fn assert_read(cases: &[(&str, Result<&str, Problem>)]) {
     for &(text, expected) in cases {
-        let [now, then] = RELEASES.map(|release| understood(text, release));
-        assert_eq!(now, expected.map(String::from), "{text}");
-        assert_ne!(then, now, "{text}");
+        assert_eq!(understood(text), expected.map(String::from), "{text}");
     }
 }
 
@@ -35,7 +28,7 @@ fn the_ampersand_of_a_party_is_no_operator() {
         "Peeler & Garrett v. Wausau, Lloyd",
         "in re lehigh coal & navigation co.",
     ] {
-        assert_corrected(&[(name, Ok(name))]);
+        assert_read(&[(name, Ok(name))]);
     }
     for (text, expected) in [
         ("roe v. wade & privacy", "\"roe v. wade\" AND privacy"),
@@ -46,23 +39,20 @@ fn the_ampersand_of_a_party_is_no_operator() {
         ("roe v. wade & manufacturing defect", "\"roe v. wade\" AND (manufacturing OR defect)"),
         ("coal & coke co.", "coal AND (coke OR co)"),
     ] {
-        assert_eq!(understood(text, None).unwrap(), expected);
+        assert_eq!(understood(text).unwrap(), expected);
     }
 }
 
 #[test]
 fn a_name_keeps_apart_from_the_citation_after_it() {
-    assert_corrected(&[
+    assert_read(&[
         ("Terry v. Ohio § 1983", Ok("Terry v. Ohio {§ 1983}")),
         ("Utah § 1983 claims", Ok("Utah {§ 1983} claims")),
         ("Doe v. Acme Corp. § 1981", Ok("Doe v. Acme Corp. {§ 1981}")),
         ("warrant NOT Mapp v. Ohio,367 U.S. 643", Ok("warrant NOT {Mapp v. Ohio,367 U.S. 643}")),
     ]);
     for cited in ["Ohio Rev. Code § 2903.01", "Cal. Penal Code § 187", "42 U.S.C. § 1983"] {
-        assert_eq!(
-            understood(&format!("Doe v. Poe {cited}"), None).unwrap(),
-            format!("Doe v. Poe {{{cited}}}")
-        );
+        assert_eq!(understood(&format!("Doe v. Poe {cited}")).unwrap(), format!("Doe v. Poe {{{cited}}}"));
     }
     let matches =
         |query| Query::parse(query, Syntax::Legal).unwrap().matches("Bias: § 1983, § 703 and Title VII.");
@@ -71,7 +61,7 @@ fn a_name_keeps_apart_from_the_citation_after_it() {
 
 #[test]
 fn a_field_is_read_as_it_is_meant_or_refused() {
-    assert_corrected(&[
+    assert_read(&[
         ("title: brown", Err(Problem::SpacedField)),
         ("title : brown", Err(Problem::SpacedField)),
         ("standing judges: (scalia OR thomas)", Err(Problem::SpacedField)),
@@ -91,15 +81,14 @@ fn a_field_is_read_as_it_is_meant_or_refused() {
     for text in
         ["Held: no", "quiet title: elements", "Supreme Court: standing", "at 10:30", "Brady: materiality"]
     {
-        assert_eq!(understood(text, None).unwrap(), text);
+        assert_eq!(understood(text).unwrap(), text);
     }
     let name = "Securities and Exchange Commission v. Chenery";
-    assert_eq!(understood(&format!("ti({name})"), None).unwrap(), format!("ti(\"{name}\")"));
+    assert_eq!(understood(&format!("ti({name})")).unwrap(), format!("ti(\"{name}\")"));
 }
 
-fn name(text: &str, release: Option<Release>) -> Option<CaseName> {
-    let manner = Manner { release, ..Manner::default() };
-    Authorities::read_as(text, &Query::understand_as(text, Syntax::Legal, manner).unwrap().0, manner).name
+fn name(text: &str) -> Option<CaseName> {
+    Authorities::of(text, &Query::parse(text, Syntax::Legal).unwrap()).name
 }
 
 #[test]
@@ -116,11 +105,8 @@ fn a_name_has_all_of_its_cases_title() {
         ("365 U.S. 167, 171 (1961) Monroe v. Pape", "Monroe v. Pape"),
         ("slaughter-house cases", "Slaughter-House Cases"),
     ] {
-        let is_whole = |release| {
-            let likeness = name(text, release).map(|name| name.likeness(title, Rules::NEWEST));
-            likeness.is_some_and(|it| it.on_same_side == 1.0 && it.of_title == 1.0)
-        };
-        assert_eq!(RELEASES.map(is_whole), [true, false], "{text}");
+        let likeness = name(text).unwrap().likeness(title);
+        assert_eq!([likeness.on_same_side, likeness.of_title], [1.0; 2], "{text}");
     }
 }
 
@@ -132,14 +118,10 @@ fn a_title_that_equals_the_query_is_told_from_its_namesakes() {
         "Central Green Co. v. United States",
         "United States v. Green",
     ];
-    let of = |release| {
-        titles.map(|title| {
-            name("green v. united states", release).unwrap().likeness(title, Rules::NEWEST).sameness
-        })
-    };
+    let name = name("green v. united states").unwrap();
     assert_eq!(
-        RELEASES.map(of),
-        [[Sameness::Text, Sameness::Words, Sameness::None, Sameness::None], [Sameness::None; 4]]
+        titles.map(|title| name.likeness(title).sameness),
+        [Sameness::Text, Sameness::Words, Sameness::None, Sameness::None]
     );
 }
 
@@ -159,12 +141,12 @@ fn an_ampersand_beside_a_legal_subject_is_no_part_of_a_name() {
         "Negligence & Erie R. Co. v. Tompkins",
         "Libel & Gannett Co. v. DePasquale NOT malice",
     ] {
-        assert_corrected(&[(text, Err(Problem::UnclearAmpersand))]);
+        assert_read(&[(text, Err(Problem::UnclearAmpersand))]);
     }
     for text in
         ["Smith v. Johnson & Johnson negligence", "Martha Graham School & Dance Foundation, Inc. v. Spitzer"]
     {
-        assert_eq!(understood(text, None).unwrap(), text);
+        assert_eq!(understood(text).unwrap(), text);
     }
 }
 
@@ -188,7 +170,7 @@ fn a_field_with_only_an_exclusion_is_taken() {
 
 #[test]
 fn an_operator_that_would_pass_for_prose_is_refused() {
-    assert_corrected(&[
+    assert_read(&[
         ("\"search warrant\"%car", Err(Problem::UnknownOperator)),
         ("(search OR arrest)&car", Err(Problem::UnknownOperator)),
         ("\"search warrant\" and/or \"arrest warrant\"", Err(Problem::UnknownOperator)),
@@ -199,7 +181,7 @@ fn an_operator_that_would_pass_for_prose_is_refused() {
         ("bias AND 42 usc 2000e*", Err(Problem::UnreadCitation)),
     ]);
     for text in ["fine and/or prison", "bias AND § 2000e!", "bias 2000e!", "fraud NOT Enron and lien"] {
-        assert!(understood(text, None).is_ok(), "{text}");
+        assert!(understood(text).is_ok(), "{text}");
     }
     assert!(Query::parse("\"42 U.S.C. § 2000e!\"", Syntax::Legal).unwrap().matches("42 U.S.C. § 2000e-2"));
 }
@@ -223,30 +205,30 @@ fn and_or_is_refused_after_a_word_in_capitals() {
         "(RICO) AND/OR (fraud)",
         "fraud and/or deceit /s bank",
     ] {
-        assert_corrected(&[(text, Err(Problem::UnknownOperator))]);
+        assert_read(&[(text, Err(Problem::UnknownOperator))]);
     }
     for text in ["MOTION TO DISMISS AND/OR STRIKE", "\"RICO AND/OR fraud\" AND bank"] {
-        assert_eq!(understood(text, None).unwrap(), text);
+        assert_eq!(understood(text).unwrap(), text);
     }
 }
 
 #[test]
 fn a_root_of_digits_is_taken_after_a_companys_name() {
     for text in ["Acme Corp. 199*", "Doe v. Acme Bros. 20!", "Acme, Inc. 10b!", "filed Jan. 199*"] {
-        assert_eq!(understood(text, None).unwrap(), text);
+        assert_eq!(understood(text).unwrap(), text);
     }
     for text in ["Fed. R. Civ. P. 12*", "12 Wall. 45*", "U.S.C. 2000e!"] {
-        assert_eq!(understood(text, None), Err(Problem::UnreadCitation), "{text}");
+        assert_eq!(understood(text), Err(Problem::UnreadCitation), "{text}");
     }
 }
 
 #[test]
 fn a_section_that_is_numbered_by_its_title_is_not_parted_from_it() {
     for name in ["Title XIX § 1902", "Title XVIII section 1862", "Title XVI § 1614(a)"] {
-        assert_corrected(&[(&format!("benefits NOT {name}"), Err(Problem::UnclearName))]);
-        assert!(understood(name, None).and(understood(&format!("benefits NOT \"{name}\""), None)).is_ok());
+        assert_read(&[(&format!("benefits NOT {name}"), Err(Problem::UnclearName))]);
+        assert!(understood(name).and(understood(&format!("benefits NOT \"{name}\""))).is_ok());
     }
-    assert!(understood("bias AND Title XIX § 1983", None).is_ok());
+    assert!(understood("bias AND Title XIX § 1983").is_ok());
 }
 
 #[test]

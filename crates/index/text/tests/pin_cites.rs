@@ -187,16 +187,6 @@ fn passages_show_each_required_word_before_they_repeat_one() {
     }
 }
 
-#[test]
-fn a_hold_of_0_4_0_keeps_its_passages_and_pages() {
-    let query = Query::parse("warrant AND consent", Syntax::Legal).unwrap().with_first_passages();
-    let text =
-        "*560 A warrant. ~ Commentaries *137. A warrant. ~ Consent, consent, consent, consent, consent.";
-    let found = passages_of(query, text, 2);
-    let found = Vec::from_iter(found.iter().map(|it| (&it.text[..9], it.page.as_deref())));
-    assert_eq!(found, [("A warrant", Some("560")), ("A warrant", Some("137"))]);
-}
-
 proptest::proptest! {
     #[test]
     fn any_signs_give_passages_that_are_slices_and_apart(

@@ -1,6 +1,6 @@
 //! The passage that a snippet shows, and what it marks.
 
-use tidemark_text::{Query, Rules, Snippets, Syntax, snippet};
+use tidemark_text::{Query, Syntax, snippet};
 
 /// The snippet, with its highlights in brackets.
 fn marked(query: &str, text: &str) -> String {
@@ -88,22 +88,4 @@ fn common_words_are_marked_only_if_nothing_else_is_found() {
 fn a_broken_word_and_a_citation_are_marked_whole() {
     assert_eq!(marked("immunity", "his immu-\nnity"), "his [immu-\nnity]");
     assert_eq!(marked("\"sued\" 42 USC 1983", "42 sued: 42 U.S.C. § 1983"), "42 [sued]: [42 U.S.C. § 1983]");
-}
-
-#[test]
-fn the_first_snippets_mark_common_words_and_never_stretch() {
-    let highlights = |query, text: &str| {
-        let query = Query::parse(query, Syntax::Legal).unwrap().with_first_snippets();
-        snippet(&query, text, &mut || Ok::<_, ()>(())).unwrap().highlights.len()
-    };
-    assert_eq!(highlights("a lien", "A lien"), 2);
-    assert_eq!(highlights("warrant AND car", &format!("The warrant {}a car.", "was for ".repeat(28))), 1);
-}
-
-#[test]
-fn a_filing_under_the_fourth_rules_keeps_one_highlight_over_footnotes() {
-    let query = Query::parse("\"qualified immunity\"", Syntax::Legal).unwrap();
-    let text = "qualified\n\n1 See below.\n\u{c}immunity";
-    let found = Snippets::new(&query).of(text, Rules::Fourth, &mut || Ok::<_, ()>(())).unwrap();
-    assert_eq!(found.highlights, [[0, text.len() as u32]]);
 }

@@ -1,6 +1,6 @@
 //! Matching one huge filing can take seconds, so it must stop in mid-filing, and then give no verdict.
 
-use tidemark_text::{Query, Rules, Syntax, snippet};
+use tidemark_text::{Query, Syntax, snippet};
 
 #[test]
 fn a_long_filing_is_given_up_at_the_first_refusal() {
@@ -12,7 +12,7 @@ fn a_long_filing_is_given_up_at_the_first_refusal() {
             asked += 1;
             if asked % 3 == 0 { Err("stopped") } else { Ok(()) }
         };
-        assert_eq!(query.try_matches(&text, Rules::NEWEST, &mut stop_at_the_third), Err("stopped"));
+        assert_eq!(query.try_matches(&text, &mut stop_at_the_third), Err("stopped"));
         if !source.contains("NOT") {
             assert_eq!(snippet(&query, &text, &mut stop_at_the_third), Err("stopped"));
         }

@@ -1,7 +1,7 @@
 //! Words, their offsets, and where sentences and paragraphs end. The cases in `printed.jsonl` are model-written.
 
 use proptest::prelude::*;
-use tidemark_text::{Mark, Query, Rules, Syntax, Words, query_words, snippet, words};
+use tidemark_text::{Mark, Query, Syntax, Words, query_words, snippet, words};
 
 #[test]
 fn words_fold_and_split_as_the_manual_says() {
@@ -55,12 +55,12 @@ fn citations_do_not_end_sentences_and_double_spacing_does_not_end_paragraphs() {
 }
 
 /// A digest of the words and the ends of sentences in a text that has each character in several settings.
-fn digest_of_every_character(rules: Rules) -> u64 {
+fn digest_of_every_character() -> u64 {
     let mut digest = 0xcbf2_9ce4_8422_2325_u64;
     // Unicode has nothing but private use and variation selectors past these planes.
     for character in ('\0'..'\u{40000}').chain('\u{e0000}'..'\u{e0200}') {
         let text = format!("Stop. {character}a{character} end.[1] {character}");
-        let mut words = Words::under(rules, &text);
+        let mut words = Words::new(&text);
         while let Some((word, marks)) = words.next_with_marks() {
             for byte in word.text.bytes().chain([u8::from(marks.has(Mark::Sentence))]) {
                 digest = (digest ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
@@ -74,16 +74,11 @@ fn digest_of_every_character(rules: Rules) -> u64 {
 /// are deleted. Keep the figures, and give the new characters their former properties in `words/unicode.rs`.
 #[test]
 fn every_character_reads_as_it_always_has() {
-    assert_eq!(digest_of_every_character(Rules::First), 5_839_347_299_357_448_750);
-    assert_eq!(digest_of_every_character(Rules::Second), 14_866_834_475_070_062_222);
-    assert_eq!(digest_of_every_character(Rules::Third), 14_866_834_475_070_062_222);
-    assert_eq!(digest_of_every_character(Rules::Fourth), 4_912_578_141_767_894_265);
-    assert_eq!(digest_of_every_character(Rules::Fifth), 4_912_578_141_767_894_265);
-    assert_eq!(digest_of_every_character(Rules::Sixth), 2_446_217_606_369_949_368);
+    assert_eq!(digest_of_every_character(), 2_446_217_606_369_949_368);
 }
 
 /// A digest of the words, offsets and marks of texts that are drawn from the pieces which the rules turn on.
-fn digest_of_drawn_texts(rules: Rules) -> u64 {
+fn digest_of_drawn_texts() -> u64 {
     let pieces = "the|The officer had no warrant for the search of| | | |\n|\n\n|\r\n|\u{c}|.|. |,|1|2|3|1983|-|-\n|\u{2}|¬|\u{200b}|\u{ad}|\
                   é|法|ʻ|’s|”|(|)|[|]|*|§|§§ 101-120|U.S.C.|V.|Supp|ed.|Code|ORS|See|immunity|- 2 -|Page 1 of 3|Cite as|\
                   Opinion of the Court|Case 1 Doc Filed Page|______|&|１|and|Running Title|5 U.S. (1 Cranch) 137";
@@ -97,7 +92,7 @@ fn digest_of_drawn_texts(rules: Rules) -> u64 {
     for _ in 0..50_000 {
         let some = Vec::from_iter((0..2 + pick(20)).map(|_| pieces[pick(pieces.len())]));
         let text = String::from_iter((0..pick(60)).map(|_| some[pick(some.len())]));
-        let mut words = Words::under(rules, &text);
+        let mut words = Words::new(&text);
         while let Some((word, marks)) = words.next_with_marks() {
             let marks = marks.iter().map(|mark| mark as usize);
             for part in word.text.bytes().map(usize::from).chain([word.start, word.end]).chain(marks) {
@@ -108,26 +103,10 @@ fn digest_of_drawn_texts(rules: Rules) -> u64 {
     digest
 }
 
-/// The figures are those of release 0.3.0's code. If this fails, a change to shared code has changed stored rows' words.
+/// Once they are released, any change to them takes a new level.
 #[test]
-fn earlier_rules_read_as_they_always_have() {
-    let earlier = [Rules::First, Rules::Second, Rules::Third, Rules::Fourth, Rules::Fifth];
-    assert_eq!(
-        earlier.map(digest_of_drawn_texts),
-        [
-            13_906_622_322_140_275_880,
-            14_223_258_769_666_411_884,
-            4_003_571_524_928_883_070,
-            8_233_914_278_965_475_755,
-            12_834_071_824_664_964_168
-        ]
-    );
-}
-
-/// Once they are released, any change to them takes new rules.
-#[test]
-fn the_sixth_rules_read_as_they_always_have() {
-    assert_eq!(digest_of_drawn_texts(Rules::Sixth), 4_962_196_952_928_928_479);
+fn the_rules_read_as_they_always_have() {
+    assert_eq!(digest_of_drawn_texts(), 4_962_196_952_928_928_479);
 }
 
 #[test]

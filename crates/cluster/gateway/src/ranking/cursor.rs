@@ -5,10 +5,13 @@
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_api::ApiError;
+use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::View;
 
+/// The first byte of a cursor.
 const VERSION: u8 = 1;
+/// That of a search's. Its list follows from the rules for words and ranks, so it can't be taken up under other rules.
+const SEARCH_VERSION: u8 = 7;
 const CHECKSUM_BYTES: usize = 12;
 
 /// A place in a search's ranking, and the view that produces that ranking again.
@@ -21,43 +24,44 @@ pub struct Place {
 /// Writes and reads the cursors of one listing.
 pub struct Cursors {
     listing: blake3::Hash,
+    version: u8,
 }
 
 impl Cursors {
     /// `query` is all that decides the listing, apart from the commits.
     pub fn new(cluster: u128, query: &impl Serialize) -> Self {
-        Self { listing: blake3::hash(&to_bytes(&(cluster, query))) }
+        Self { listing: blake3::hash(&to_bytes(&(cluster, query))), version: VERSION }
     }
 
-    /// Those of a variant of the listing.
-    pub fn within(self, variant: &str) -> Self {
-        Self { listing: blake3::keyed_hash(self.listing.as_bytes(), variant.as_bytes()) }
+    pub fn of_search(cluster: u128, query: &impl Serialize) -> Self {
+        Self { version: SEARCH_VERSION, ..Self::new(cluster, query) }
     }
 
     pub fn write(&self, place: &impl Serialize) -> String {
-        let mut bytes = to_bytes(&(VERSION, place));
+        let mut bytes = to_bytes(&(self.version, place));
         bytes.extend(self.checksum(&bytes));
         URL_SAFE_NO_PAD.encode(bytes)
     }
 
     pub fn read<T: DeserializeOwned>(&self, cursor: &str) -> Result<T, ApiError> {
-        let place = URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| {
-            let (body, checksum) = bytes.split_last_chunk()?;
+        let bytes = URL_SAFE_NO_PAD.decode(cursor).unwrap_or_default();
+        let place = bytes.split_last_chunk().and_then(|(body, checksum)| {
             (*checksum == self.checksum(body)).then(|| postcard::from_bytes::<(u8, T)>(body).ok())?
         });
         match place {
-            Some((VERSION, place)) => Ok(place),
-            Some(_) => Err(ApiError::invalid("another version of Tidemark made this `cursor`; start again")),
+            Some((_, place)) => Ok(place),
+            None if bytes.len() > CHECKSUM_BYTES && (VERSION..self.version).contains(&bytes[0]) => {
+                Err(ApiError::new(
+                    ErrorCode::ViewExpired,
+                    "`cursor` is from before an upgrade, so the page could skip or repeat hits. Begin the list again, \
+                 with `at` for the same commits",
+                ))
+            }
             None => Err(ApiError::invalid(
                 "`cursor` is damaged or belongs to another query; send it unchanged, with the query, \
                  `ranking` and `candidates` of the first page",
             )),
         }
-    }
-
-    /// Whether the cursor is one of this listing's.
-    pub fn wrote(&self, cursor: &str) -> bool {
-        self.read::<()>(cursor).is_ok()
     }
 
     fn checksum(&self, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -86,6 +90,13 @@ mod tests {
         assert_eq!(Cursors::new(1, &"immunity").read(&cursor), Ok(place()));
         assert!(Cursors::new(1, &"impunity").read::<Place>(&cursor).is_err());
         assert!(Cursors::new(2, &"immunity").read::<Place>(&cursor).is_err());
+    }
+
+    #[test]
+    fn a_search_cursor_from_before_an_upgrade_has_expired() {
+        let cursor = Cursors::new(1, &"immunity").write(&place());
+        let refusal = Cursors::of_search(1, &"immunity").read::<Place>(&cursor).unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::ViewExpired);
     }
 
     proptest! {

@@ -40,19 +40,10 @@ pub struct Legal {
 impl Legal {
     pub fn of(text: &str, syntax: Syntax, query: &Query, manner: Manner) -> Self {
         if syntax == Syntax::Plain {
-            return Self {
-                name: CaseName::find(text, manner.release).filter(|name| name.is_marked),
-                ..Self::default()
-            };
+            return Self { name: CaseName::find(text).filter(|name| name.is_marked), ..Self::default() };
         }
         let Authorities { cited, citing, name, has_operators } = Authorities::read_as(text, query, manner);
         Self { cited: cited.map(Arc::new), citing, name, has_operators }
-    }
-
-    /// The words of the name that the text surely has.
-    pub fn name_words(&self) -> Vec<&str> {
-        let marked = self.name.iter().filter(|name| name.is_marked);
-        marked.flat_map(|name| &name.words).map(|word| word.text.as_str()).collect()
     }
 
     /// Whether the query cites nothing and has no sure sign of a name, so that its hits' passages will likely be read.

@@ -161,7 +161,7 @@ pub fn weigh_passages(hits: &mut [Ranked], facts: &[Facts], passages: &[Passages
 mod tests {
     use tidemark_api::Scores;
     use tidemark_core::DocKey;
-    use tidemark_text::{Release, Syntax};
+    use tidemark_text::Syntax;
 
     use super::*;
 
@@ -187,18 +187,15 @@ mod tests {
     }
 
     #[test]
-    fn a_rare_abbreviation_weighs_less_than_a_party_except_under_a_hold_of_0_4_0() {
+    fn a_rare_abbreviation_weighs_less_than_a_party() {
         let text = "Erie Ry. v. Sealy";
         let query = Query::parse(text, Syntax::Legal).unwrap();
         let statistics = Statistics { documents: 1000, frequencies: vec![5; 4], ..Statistics::default() };
-        let is_lighter = [None, Some(Release::Fourth)].map(|release| {
-            let words = weighed(&CaseName::find(text, release).unwrap(), &query, &statistics).unwrap().words;
-            2 * words[1].weight < words[2].weight
-        });
-        assert_eq!(is_lighter, [true, false]);
+        let words = weighed(&CaseName::find(text).unwrap(), &query, &statistics).unwrap().words;
+        assert!(2 * words[1].weight < words[2].weight);
     }
 
-    /// Holds repeat these bits. A better formula is another `Formula`.
+    /// Holds repeat these bits. Once they are released, a change takes a new level.
     #[test]
     fn the_first_formula_has_not_changed() {
         let mut hits = [

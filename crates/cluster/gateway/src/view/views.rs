@@ -62,8 +62,6 @@ pub struct Views {
     pub waves: Arc<Waves>,
     pub barriers: Arc<Barriers>,
     pub early_holds: EarlyHolds,
-    /// The keyword commits of the holds that version 0.1.0 placed.
-    pub first_holds: OnceLock<BTreeSet<Commit>>,
     /// The last keyword commit that a release before 0.4.0 made.
     pub last_earlier_commit: OnceLock<tidemark_wire::log::LastCommits>,
     log: LogClient,
@@ -88,7 +86,7 @@ impl Views {
             barriers,
             early_holds: EarlyHolds::new(log.clone()),
             log,
-            first_holds: OnceLock::new(),
+
             last_earlier_commit: OnceLock::new(),
             content,
             open_requests: Semaphore::new(MAX_OPEN_REQUESTS),

@@ -4,7 +4,7 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 use tidemark_segment::SectionWriter;
-use tidemark_text::{Mark, Marks, Rules, Words};
+use tidemark_text::{Mark, Marks, Words};
 
 use super::{
     Column, FIELDS, Lengths, TEXTS,
@@ -55,8 +55,8 @@ impl Texts {
 
     /// Returns the number of words in `text`.
     #[inline(never)]
-    fn read(&mut self, rules: Rules, text: &str) -> u32 {
-        let mut words = Words::under(rules, text);
+    fn read(&mut self, text: &str) -> u32 {
+        let mut words = Words::new(text);
         self.keys.clear();
         wide(
             #[inline(always)]
@@ -124,7 +124,7 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
         contents.get(place as usize + 1).inspect(|next| content::prefetch(next));
         let (fields, frame) = content::split(content).map_err(invalid)?;
         let (first_word, first_mark) = (texts.numbers.len(), texts.marks.len());
-        let length = texts.read(content::rules_of(frame).0, &content::decompress(frame).map_err(invalid)?);
+        let length = texts.read(&content::decompress(frame).map_err(invalid)?);
         let (words, marks) = (first_word..texts.numbers.len(), first_mark..texts.marks.len());
         filings.push(Filing { place, fields, frame, length, words, marks });
     }
@@ -132,10 +132,7 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     let lengths = Lengths::write(&Vec::from_iter(filings.iter().map(|filing| filing.length)), out)?;
     Column::write(FIELDS, filings.iter().map(|filing| filing.fields.as_bytes()), out)?;
     Column::write(TEXTS, filings.iter().map(|filing| filing.frame), out)?;
-    super::earlier::write(
-        filings.iter().map(|filing| content::rules_of(filing.frame).0 < Rules::NEWEST),
-        out,
-    )?;
+    super::earlier::write(std::iter::empty(), out)?;
 
     let order = texts.vocabulary.sorted();
     // The keys are gathered now, while the sort has left them in the cache.

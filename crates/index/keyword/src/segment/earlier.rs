@@ -7,10 +7,9 @@ use std::io;
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::{SectionWriter, Sections};
-use tidemark_text::Rules;
 
 const NAME: &str = "k.rules";
-const NEWEST: u8 = Rules::NEWEST as u8 + 1;
+const NEWEST: u8 = 7;
 
 /// `rows` says for each row whether its rules are earlier ones.
 pub(super) fn write(rows: impl Iterator<Item = bool>, out: &mut SectionWriter<'_>) -> io::Result<()> {

@@ -67,7 +67,7 @@ impl Change {
         for (place, &length) in lengths.iter().enumerate() {
             packed.get(place + 2).inspect(|next| content::prefetch(next));
             let text = content::decompress(packed[place]).unwrap_or_else(|_| undecodable("text"));
-            read_words(Words::under(content::rules_of(packed[place]).0, &text), &mut keys, &mut heads);
+            read_words(Words::new(&text), &mut keys, &mut heads);
             // Only a damaged text, whose result is thrown away, can be longer.
             keys.truncate(length as usize);
             sums.subtract_row(&keys);

@@ -4,7 +4,7 @@ mod bound;
 mod language;
 mod naive;
 mod ranking;
-mod rules;
+
 mod scifact;
 mod segments;
 mod statistics;

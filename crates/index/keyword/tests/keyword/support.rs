@@ -6,11 +6,9 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use rand::{Rng, rngs::StdRng, seq::SliceRandom};
 use tidemark_core::Commit;
-use tidemark_keyword::{
-    Instructions, KeywordSegment, Matches, Ranking, Source, Tally, encode_under, search_with,
-};
+use tidemark_keyword::{Instructions, KeywordSegment, Matches, Ranking, Source, Tally, encode, search_with};
 use tidemark_segment::{Collector, Format, RowFilter, Scored, SectionWriter, Sections, Stopped};
-use tidemark_text::{Query, Rules, Statistics};
+use tidemark_text::{Query, Statistics};
 
 /// A segment, and the number of the document in each of its rows.
 pub struct Part {
@@ -32,12 +30,7 @@ pub fn fields(document: usize) -> String {
 
 impl Part {
     pub fn build(texts: &[String], documents: &[usize]) -> Self {
-        Self::build_under(Rules::NEWEST, texts, documents)
-    }
-
-    pub fn build_under(rules: Rules, texts: &[String], documents: &[usize]) -> Self {
-        let contents: Vec<Bytes> =
-            documents.iter().map(|&n| encode_under(rules, &texts[n], &fields(n))).collect();
+        let contents: Vec<Bytes> = documents.iter().map(|&n| encode(&texts[n], &fields(n))).collect();
         let (segment, places) = written(|out| KeywordSegment::build(&contents, out));
         Self { segment, documents: places.iter().map(|&place| documents[place as usize]).collect() }
     }

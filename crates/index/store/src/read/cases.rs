@@ -7,7 +7,7 @@ use std::{
 
 use fixedbitset::FixedBitSet;
 use tidemark_core::PerIndex;
-use tidemark_fields::{FIELD_RULES, Matcher, Sought, values_of};
+use tidemark_fields::{Matcher, Sought, values_of};
 use tidemark_requests::{Case, LookUp, LookedUp, ReadError, year_of};
 use tidemark_text::{CaseName, Likeness, Query};
 
@@ -133,7 +133,7 @@ impl<'a> Search<'a> {
                     let Some(mut found) = search.find(*place, row)? else { continue };
                     if let Some(name) = name {
                         let [titles] = values_of(found.segment.format.text.fields(row), [&roles.title]);
-                        let each = titles.iter().map(|title| name.likeness(title, FIELD_RULES));
+                        let each = titles.iter().map(|title| name.likeness(title));
                         found.case.likeness =
                             each.max_by(|a, b| a.anywhere.total_cmp(&b.anywhere)).unwrap_or_default();
                     }
@@ -153,8 +153,8 @@ impl<'a> Search<'a> {
         let least_share = match self.request.since {
             _ if !name.is_marked => 1.0,
             // The weights change as filings come, and a saved search sees a title only once.
-            Some(_) if name.is_newest() => f32::MIN_POSITIVE,
-            _ => Case::LEAST_LIKENESS,
+            Some(_) => f32::MIN_POSITIVE,
+            None => Case::LEAST_LIKENESS,
         };
         let is_like = |it: Likeness| it.on_same_side >= least_share && (name.is_marked || it.of_title == 1.0);
         let mut titles = Titles::new(name, least_share, &fields);
@@ -170,7 +170,7 @@ impl<'a> Search<'a> {
                         check(search.stop)?;
                         let Some(mut one) = search.find(place, row)? else { continue };
                         one.case.likeness =
-                            *likeness.get_or_insert_with(|| name.likeness(&words.value(value), FIELD_RULES));
+                            *likeness.get_or_insert_with(|| name.likeness(&words.value(value)));
                         if is_like(one.case.likeness) {
                             lot.offer(one);
                         }
@@ -261,13 +261,13 @@ impl<'a> Search<'a> {
     ) -> Result<bool, Halt> {
         let Some(query) = &self.request.required else { return Ok(true) };
         check(self.stop)?;
-        let rules = segment.format.text.rules(row);
+
         let caption = caption();
-        if !query.excludes() && query.try_matches(&caption, rules, &mut || check(self.stop))? {
+        if !query.excludes() && query.try_matches(&caption, &mut || check(self.stop))? {
             return Ok(true);
         }
         let text = caption + "\n\n" + &segment.format.text.text(row);
         let _room = self.store.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)?;
-        Ok(query.try_matches(&text, rules, &mut || check(self.stop))?)
+        Ok(query.try_matches(&text, &mut || check(self.stop))?)
     }
 }

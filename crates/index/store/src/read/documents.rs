@@ -111,12 +111,12 @@ impl Store {
         stop: &dyn Fn() -> bool,
     ) -> Result<Snippet, Halt> {
         check(stop)?;
-        let (text, rules) = (found.text(), found.segment.format.text.rules(found.row));
+        let text = found.text();
         let Some(_room) = self.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)? else {
-            return Ok(snippets.of(&text, rules, &mut || check(stop))?);
+            return Ok(snippets.of(&text, &mut || check(stop))?);
         };
         // Its working memory must go with the room, and not stay for the next hit.
-        Ok(snippets.fresh().of(&text, rules, &mut || check(stop))?)
+        Ok(snippets.fresh().of(&text, &mut || check(stop))?)
     }
 
     pub fn get_document(&self, request: &GetDocument) -> Result<DocumentReply, ReadError> {

@@ -15,7 +15,6 @@ use tidemark_core::{
     Commit, DocKey, Index, PutVersion, SlotRange,
     record::{Changes, Put},
 };
-use tidemark_text::Rules;
 
 use super::MovedRows;
 use crate::{
@@ -27,9 +26,6 @@ use crate::{
 
 /// Old texts are mostly on the disk, which is asked for this many at once.
 const ROWS_READ_TOGETHER: usize = 64;
-
-/// A directive that is replayed must do what it first did, so later rules need a directive of their own.
-const RULES: Rules = Rules::Sixth;
 
 /// A directive in the keyword index's log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -81,7 +77,6 @@ impl Resplitting {
 
 /// A commit's directives of one kind.
 fn directives<T: DeserializeOwned>(changes: &Changes, lead: u32) -> impl Iterator<Item = T> {
-    const { assert!(RULES as u8 == Rules::NEWEST as u8) };
     changes.directives.iter().filter_map(move |directive| {
         let (_, rest) = postcard::take_from_bytes::<u32>(directive).ok().filter(|(it, _)| *it == lead)?;
         postcard::from_bytes(rest).ok()
@@ -145,8 +140,7 @@ impl Store {
                 if next.text_bytes >= text_bytes {
                     break;
                 }
-                next.text_bytes +=
-                    tidemark_keyword::text_bytes(&segment.format.text.content_under(RULES, row)) as u32;
+                next.text_bytes += tidemark_keyword::text_bytes(&segment.format.text.content(row)) as u32;
                 next.keys.push(segment.catalog.key(row));
             }
             next
@@ -207,9 +201,7 @@ impl Store {
                 .map(|it| it.put_version());
             let PutVersion { revision, stamp } = held.expect("the newest commit is readable");
             let text = &segment.format.text;
-            // A text that breaks the splitter stays as it is, behind all the others that are left.
-            let rules = if tidemark_keyword::can_split(&text.text(row)) { RULES } else { text.rules(row) };
-            let content = text.content_under(rules, row);
+            let content = text.content(row);
             bytes += tidemark_keyword::text_bytes(&content);
             let put = Put {
                 key: segment.catalog.key(row),

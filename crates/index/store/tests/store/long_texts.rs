@@ -81,7 +81,7 @@ fn collapses_at_once(ordering_bytes: usize, filings: u32, fields: usize) -> [usi
         same_revision: false,
         since: None,
     };
-    let grouping = Grouping { fields: vec!["court".into(); fields], groups_blanks: false };
+    let grouping = Grouping { fields: vec!["court".into(); fields] };
     let collapse = Some(Collapse { grouping, only: None });
     let page =
         Some(PageWanted { field: "court".into(), is_descending: false, after: None, limit: 10, collapse });

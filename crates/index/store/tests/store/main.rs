@@ -24,7 +24,6 @@ mod passages;
 mod queries;
 mod random;
 mod replays;
-mod resplit;
 mod retention;
 mod rot;
 mod rows;

@@ -64,7 +64,7 @@ pub(crate) fn goes_with(cited: Option<Kind>, word: &Written<'_>) -> bool {
 }
 
 /// No item reaches past a brace, so that a query which has been written out with them is read in the same way again.
-pub(super) fn items(pieces: &[Piece<'_>], take_more: fn(&mut Item, &[Piece<'_>], Kind) -> bool) -> Vec<Item> {
+pub(crate) fn items(pieces: &[Piece<'_>]) -> Vec<Item> {
     let mut items: Vec<Item> = Vec::new();
     for (at, piece) in pieces.iter().enumerate() {
         let floor = items.last().map_or(0, |item| item.pieces.end);
@@ -79,7 +79,7 @@ pub(super) fn items(pieces: &[Piece<'_>], take_more: fn(&mut Item, &[Piece<'_>],
             };
             let start = (floor..at).rev().take_while(is_lead).last().unwrap_or(at);
             let mut item = Item { pieces: start..at + 1, citations: vec![at] };
-            while take_more(&mut item, pieces, kind) {}
+            while item.take_more(pieces, kind) {}
             items.push(item);
         }
     }
@@ -88,7 +88,7 @@ pub(super) fn items(pieces: &[Piece<'_>], take_more: fn(&mut Item, &[Piece<'_>],
 
 impl Item {
     /// Takes the next pieces, if they go with a citation of this kind.
-    pub(super) fn take_more(&mut self, pieces: &[Piece<'_>], kind: Kind) -> bool {
+    fn take_more(&mut self, pieces: &[Piece<'_>], kind: Kind) -> bool {
         let at = self.pieces.end;
         let Some(next) = pieces.get(at).filter(|next| !next.gap.contains(['{', '}'])) else { return false };
         let role = |at: usize| pieces.get(at).map(|piece| piece.role);

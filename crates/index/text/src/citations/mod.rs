@@ -21,7 +21,7 @@ mod authority;
 mod caption;
 mod case_name;
 mod docket;
-pub(crate) mod earlier;
+
 mod items;
 mod locator;
 mod names;
@@ -38,12 +38,12 @@ pub(crate) use authority::is_party_and_section;
 pub(crate) use caption::part_parties;
 pub(crate) use case_name::VERSUS;
 pub(crate) use docket::part_initials;
-pub(crate) use items::{Item, goes_with};
-pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, is_year, split_series};
+pub(crate) use items::{Item, goes_with, items};
+pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, is_year};
 pub(crate) use pieces::{Compound, Piece, Role};
 pub(crate) use unread::unread;
 
-use crate::{Mark, Release, written::Written};
+use crate::{Mark, written::Written};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Kind {
@@ -64,31 +64,8 @@ pub(crate) struct Citation {
     pub name: Range<usize>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Grammar {
-    Current,
-    /// For repeating the searches of [earlier] releases.
-    Earlier,
-}
-
-impl Grammar {
-    /// The citation or docket number that `words` begin with.
-    pub fn find(self, words: &[Written<'_>]) -> Option<Citation> {
-        match self {
-            Self::Current => find(words),
-            Self::Earlier => earlier::find(words),
-        }
-    }
-
-    pub fn items(self, pieces: &[Piece<'_>]) -> Vec<Item> {
-        match self {
-            Self::Current => items::items(pieces, Item::take_more),
-            Self::Earlier => items::items(pieces, earlier::take_more),
-        }
-    }
-}
-
-fn find(words: &[Written<'_>]) -> Option<Citation> {
+/// The citation or docket number that `words` begin with.
+pub(crate) fn find(words: &[Written<'_>]) -> Option<Citation> {
     // The volume of `1982-1 Trade Cas. ¶ 64,689` has a docket number's shape, so the longer reading wins.
     match (docket::find(words), authority::find(words)) {
         (Some(docket), Some(authority)) if authority.length > docket.length => Some(authority),
@@ -120,13 +97,13 @@ pub(crate) fn later_section<'q>(
 }
 
 /// The case names and provisions among the pieces, in the order of the query.
-pub(crate) fn compounds(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {
+pub(crate) fn compounds(pieces: &[Piece<'_>]) -> Vec<Compound> {
     let mut all = case_name::find(pieces);
     let is_apart = |provision: &Compound| {
         all.iter()
             .all(|name| name.place.end <= provision.place.start || provision.place.end <= name.place.start)
     };
-    all.extend(Vec::from_iter(provision::find(pieces, release).into_iter().filter(is_apart)));
+    all.extend(Vec::from_iter(provision::find(pieces).into_iter().filter(is_apart)));
     all.sort_by_key(|compound| compound.place.start);
     all
 }

@@ -7,7 +7,6 @@ use super::{
     locator::{CLAUSES, LARGE_DIVISIONS, SECTION_WORDS, is_roman, is_year},
     pieces::Doubt,
 };
-use crate::Release;
 
 const ORDINALS: &str = "first second third fourth fifth sixth seventh eighth ninth tenth eleventh twelfth thirteenth \
                         fourteenth fifteenth sixteenth seventeenth eighteenth nineteenth twentieth twenty";
@@ -70,7 +69,7 @@ fn is_of_civil_rights(section: &str) -> bool {
     matches!(section.parse(), Ok(1981..=1988))
 }
 
-pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compound> {
+pub(super) fn find(pieces: &[Piece<'_>]) -> Vec<Compound> {
     let mut found = Vec::new();
     let mut end = 0;
     let begins_one =
@@ -85,17 +84,15 @@ pub(super) fn find(pieces: &[Piece<'_>], release: Option<Release>) -> Vec<Compou
             let is_section = is_signed || next.is(SECTION_WORDS);
             // So is `Title VII § 1983`: an act's own sections have shorter numbers than the Code's.
             let number = pieces.get(end + usize::from(!is_signed)).map_or("", |it| it.word);
-            let is_of_the_code = release.is_none()
-                && pieces[start].is(&["title"])
+            let is_of_the_code = pieces[start].is(&["title"])
                 && is_roman(pieces[start + 1].word)
                 && number.get(..4).is_some_and(|it| is_year(it) && !is_of_title(it, pieces[start + 1].word));
             let goes_on = if is_section { takes_section && !is_of_the_code } else { next.is(CLAUSES) };
             if !goes_on || !(is_signed || is_division(&pieces[end..])) {
                 break;
             }
-            // Held searches may have read these as two, so to take them as one would change their answers.
-            if release.is_none()
-                && is_section
+            // These may be meant as two.
+            if is_section
                 && pieces[start].is(&["title"])
                 && number.get(..4).is_some_and(|it| is_of_title(it, pieces[start + 1].word))
             {

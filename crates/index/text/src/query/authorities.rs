@@ -1,7 +1,7 @@
 //! The citations that a query asks for, which the legal ranking looks up and puts first.
 
 use super::{
-    Condition, Manner, Pattern, Query, Release, Syntax,
+    Condition, Manner, Pattern, Query, Syntax,
     lexer::Token,
     reading::{self, Reading},
     spelling::Phrase,
@@ -35,23 +35,6 @@ pub enum Citing {
     All,
     /// Those that match this query, which scores them as the whole one does.
     Some(Query),
-    /// Those that match this query, which has terms of its own.
-    Reworded(Query),
-}
-
-/// The text with a space after the comma of `Roe v. Wade,410 U.S. 113`, if it has such a one.
-///
-/// Earlier releases took `Wade,410` for one item, and saw the citation only in the legal ranking.
-fn spaced(text: &str) -> Option<String> {
-    let is_tight = |&at: &usize| {
-        text[at + 1..].starts_with(|next: char| next.is_ascii_digit())
-            && text[..at].ends_with(|last: char| last.is_alphabetic() || last == '.')
-    };
-    let mut spaced = None;
-    for at in text.rmatch_indices(',').map(|(at, _)| at).filter(is_tight) {
-        spaced.get_or_insert_with(|| text.to_owned()).insert(at + 1, ' ');
-    }
-    spaced
 }
 
 impl Authorities {
@@ -62,25 +45,9 @@ impl Authorities {
 
     /// `query` is what `text` was parsed to in this `manner`.
     pub fn read_as(text: &str, query: &Query, manner: Manner) -> Self {
-        let parse = |text: &str| {
-            Query::parse_into(text, Syntax::Legal, Terms::of(manner), !query.forms.is_empty(), None)
-        };
-        let reworded =
-            manner.release.and_then(|_| spaced(text)).and_then(|text| Some((parse(&text).ok()?, text)));
-        let Some((other, text)) = reworded else { return Self::as_read(text, query, manner) };
-        let authorities = Self::as_read(&text, &other, manner);
-        let citing = match authorities.citing {
-            Citing::None => Citing::None,
-            Citing::All => Citing::Reworded(other),
-            Citing::Some(citing) | Citing::Reworded(citing) => Citing::Reworded(citing),
-        };
-        Self { citing, ..authorities }
-    }
-
-    fn as_read(text: &str, query: &Query, manner: Manner) -> Self {
         // Prose without a number or a sign needs no second reading.
         if !query.binds && query.groups.is_empty() {
-            return Self { name: CaseName::find(text, manner.release), ..Self::default() };
+            return Self { name: CaseName::find(text), ..Self::default() };
         }
         let Ok(Reading { tokens, terms }) = reading::read(text, Terms::of(manner)) else {
             return Self::default();
@@ -108,7 +75,7 @@ impl Authorities {
         };
         let is_grouping = |token: &Token| matches!(token, Token::Open | Token::Close);
         Self {
-            name: name_beside(text, &written, manner.release),
+            name: name_beside(text, &written),
             cited: Query::of_citations(&written),
             citing,
             has_operators: tokens.iter().any(|(_, token)| {
@@ -118,19 +85,18 @@ impl Authorities {
     }
 }
 
-/// Earlier releases looked only before the first of the `citations`.
-fn name_beside(text: &str, citations: &[&str], release: Option<Release>) -> Option<CaseName> {
+fn name_beside(text: &str, citations: &[&str]) -> Option<CaseName> {
     let mut stretches = vec![text];
-    for citation in citations.iter().take(if release.is_none() { MOST_LOOKED_UP } else { 1 }) {
+    for citation in citations.iter().take(MOST_LOOKED_UP) {
         let rest = stretches.pop().unwrap_or_default();
         let (before, after) = rest.split_once(citation).unwrap_or((rest, ""));
         // Further pages go with the citation.
         stretches
             .extend([before, after.trim_start_matches(|next: char| !next.is_alphabetic() && next != '(')]);
     }
-    let mut names = stretches.iter().map(|stretch| CaseName::find(stretch, release));
+    let mut names = stretches.iter().map(|stretch| CaseName::find(stretch));
     let first = names.next()?;
-    if release.is_some() || first.as_ref().is_some_and(|name| name.is_marked) {
+    if first.as_ref().is_some_and(|name| name.is_marked) {
         return first;
     }
     names.flatten().find(|name| name.is_marked).or(first)

@@ -68,10 +68,6 @@ pub enum Problem {
     #[error("this field has a case name and more; give each its own, as in ti(Roe v. Wade) ci(410 U.S. 113)")]
     MoreThanAName,
     #[error(
-        "version 0.4.0 read this field in a way that cannot be repeated; search the newest commits, or open the receipt"
-    )]
-    UnrepeatableField,
-    #[error(
         "# goes directly before a word or a quote, with no other sign; write NOT #damages, or #damages OR #awards"
     )]
     MisplacedExactMark,

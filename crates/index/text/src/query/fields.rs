@@ -3,7 +3,7 @@
 //! They restrict the search as a filter does, and add nothing to a score. So each must be required of every hit.
 
 use super::{
-    Manner, Problem, Query, QueryError, Release, Syntax, citations_in,
+    Manner, Problem, Query, QueryError, Syntax, citations_in,
     lexer::{Token, is_quote, last_stretch},
     reading,
     terms::Terms,
@@ -41,19 +41,14 @@ pub struct Fielded {
 impl Fielded {
     /// For a text in the legal syntax. Nothing, if it has no condition on a field.
     pub fn of(text: &str) -> Result<Option<Self>, QueryError> {
-        Self::as_of(text, None)
-    }
-
-    /// With `release`, the fields are read as that earlier one read them.
-    pub fn as_of(text: &str, release: Option<Release>) -> Result<Option<Self>, QueryError> {
-        let mut fielded = Self { fields: Vec::new(), rest: with_operators_in_capitals(text, release)? };
-        while let Some((start, error)) = first_field(&fielded.rest, release) {
-            fielded.take(start, release).map_err(|problem| QueryError { problem, ..error })?;
+        let mut fielded = Self { fields: Vec::new(), rest: with_operators_in_capitals(text)? };
+        while let Some((start, error)) = first_field(&fielded.rest) {
+            fielded.take(start).map_err(|problem| QueryError { problem, ..error })?;
         }
         Ok((!fielded.fields.is_empty()).then_some(fielded))
     }
 
-    fn take(&mut self, start: usize, release: Option<Release>) -> Result<(), Problem> {
+    fn take(&mut self, start: usize) -> Result<(), Problem> {
         if self.fields.len() == MAX_FIELD_QUERIES {
             return Err(Problem::TooManyFields);
         }
@@ -65,10 +60,10 @@ impl Fielded {
         if !is_at_top(before) || [previous, next].into_iter().any(may_be_optional) || is_exclusion(previous) {
             return Err(Problem::OptionalField);
         }
-        if release.is_none() && is_cut_short(value, written.len()) {
+        if is_cut_short(value, written.len()) {
             return Err(Problem::PartlyInField);
         }
-        self.fields.push(FieldQuery { name, text: checked(written, release)? });
+        self.fields.push(FieldQuery { name, text: checked(written)? });
 
         // An `AND` that joins it to the rest goes with it.
         let mut taken = start..self.rest.len() - after.len();
@@ -94,7 +89,7 @@ impl Fielded {
         let parts = Vec::from_iter(written.chain(rest));
         let joined = parts.join(" AND ");
         // An `AND` before `search and seizure` would make an operator of its `and`.
-        if with_operators_in_capitals(&joined, None).is_ok_and(|again| again == joined) {
+        if with_operators_in_capitals(&joined).is_ok_and(|again| again == joined) {
             joined
         } else {
             parts.join(" ")
@@ -103,8 +98,8 @@ impl Fielded {
 }
 
 /// The lexer refuses a field wherever it sees one, which finds its offset.
-fn first_field(text: &str, release: Option<Release>) -> Option<(usize, QueryError)> {
-    let parsed = Query::parse_as(text, Syntax::Legal, release);
+fn first_field(text: &str) -> Option<(usize, QueryError)> {
+    let parsed = Query::parse(text, Syntax::Legal);
     let error = parsed.err().filter(|error| error.problem == Problem::Field)?;
     Some((offset_of(&error, text), error))
 }
@@ -115,11 +110,11 @@ fn offset_of(error: &QueryError, text: &str) -> usize {
 
 /// Whether a word in lower case is an operator depends on the whole query, so it is decided before the fields are taken out,
 /// with a quote in the place of each. The rest of `ti(roe) and lien and bail` would be three loose words.
-fn with_operators_in_capitals(text: &str, release: Option<Release>) -> Result<String, QueryError> {
+fn with_operators_in_capitals(text: &str) -> Result<String, QueryError> {
     const QUOTE: &str = "\"x\"";
     let mut quoted = text.to_owned();
     for _ in 0..MAX_FIELD_QUERIES {
-        let Some((start, _)) = first_field(&quoted, release) else { break };
+        let Some((start, _)) = first_field(&quoted) else { break };
         let Some((_, value)) = name_and_value(&quoted[start..]) else { break };
         let Some(length) = value_length(value) else { break };
         let field = start..quoted.len() - value.len() + length;
@@ -129,7 +124,7 @@ fn with_operators_in_capitals(text: &str, release: Option<Release>) -> Result<St
     if quoted == text {
         return Ok(spelled);
     }
-    let tokens = match reading::read(&quoted, Terms::of(Manner { release, ..Manner::default() })) {
+    let tokens = match reading::read(&quoted, Terms::default()) {
         Ok(reading) => reading.tokens,
         Err(error) if error.problem == Problem::UnclearExclusion => {
             return Err(QueryError::new(text, offset_of(&error, &quoted), error.problem));
@@ -184,7 +179,7 @@ fn is_enclosed(value: &str) -> bool {
 
 /// Whether the first `length` bytes of `text` are a bare word that begins a longer item, as in `citation:410 U.S. 113`.
 fn is_cut_short(text: &str, length: usize) -> bool {
-    let end = || first_field(text, None).map_or(text.len(), |(next, _)| next);
+    let end = || first_field(text).map_or(text.len(), |(next, _)| next);
     !is_enclosed(text) && reading::is_inside_item(&text[..end()], length)
 }
 
@@ -218,32 +213,26 @@ fn is_exclusion(word: &str) -> bool {
 }
 
 /// The query of a field, without its parentheses.
-fn checked(written: &str, release: Option<Release>) -> Result<String, Problem> {
+fn checked(written: &str) -> Result<String, Problem> {
     let text = written.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')).unwrap_or(written).trim();
-    let manner = Manner { release, ..Manner::default() };
-    let understand = |text| Query::understand_as(text, Syntax::Legal, manner).map_err(|error| error.problem);
+
+    let understand = |text| Query::understand(text, Syntax::Legal).map_err(|error| error.problem);
     let (query, understood) = understand(text)?;
     if query.terms().is_empty() {
         return Err(Problem::EmptyPhrase);
     }
     // Any one of loose words is enough, and nearly every title has the `v.` of `title:(roe v. wade)`.
-    let name = CaseName::find(text, release).filter(|name| name.is_marked);
+    let name = CaseName::find(text).filter(|name| name.is_marked);
     // Beside an `&` with two readings, the name's words would stay loose too.
-    let understood = if name.is_some() && query.binds() && release.is_none() && text.contains('&') {
-        let whole = Query::understand_as(text, Syntax::Legal, Manner { is_operand: true, ..manner });
+    let understood = if name.is_some() && query.binds() && text.contains('&') {
+        let whole =
+            Query::understand_as(text, Syntax::Legal, Manner { is_operand: true, ..Manner::default() });
         whole.map_err(|error| error.problem)?.1
     } else {
         understood
     };
     let name = name.filter(|_| !query.binds());
-    // A shard parses the field's text, and knows only today's grammar.
-    if release.is_some()
-        && Query::parse(&understood, Syntax::Legal).ok().as_ref() != Some(&query)
-        && name.is_none()
-    {
-        return Err(Problem::UnrepeatableField);
-    }
-    let doubtful = if release.is_none() { words_like_operators(text) } else { Vec::new() };
+    let doubtful = words_like_operators(text);
     if !doubtful.is_empty() {
         // The parentheses make operators of such words, as they do outside a field.
         let (_, understood) = understand(written)?;
@@ -258,7 +247,7 @@ fn checked(written: &str, release: Option<Release>) -> Result<String, Problem> {
     let has_more =
         || citations_in(text).iter().any(|it| it.starts_with(char::is_numeric)) || ends_in_year(text);
     match name {
-        Some(_) if release.is_none() && has_more() => Err(Problem::MoreThanAName),
+        Some(_) if has_more() => Err(Problem::MoreThanAName),
         Some(_) => Ok(format!("\"{text}\"")),
         None => Ok(understood),
     }

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Mark,
-    citations::{self, Citation, Compound, Grammar, Kind, Role, earlier},
+    citations::{self, Citation, Compound, Kind, Role},
     words::nominative_end,
     written::Written,
 };
@@ -155,10 +155,7 @@ impl<'a> Lexer<'a> {
 
     /// Whether the `&` at `at` is part of a citation's name.
     fn is_in_citation(&self, at: usize) -> bool {
-        match self.terms.grammar() {
-            Grammar::Current => self.citation_end(at).is_some(),
-            Grammar::Earlier => earlier::joins_reporter(nearby_end(&self.text[..at]), &self.text[at + 1..]),
-        }
+        self.citation_end(at).is_some()
     }
 
     /// The end of the citation that has the sign at `at`, if one does.
@@ -170,9 +167,6 @@ impl<'a> Lexer<'a> {
     /// The place of the `)` that ends a subsection or a part of a citation's name, if the `(` at `open` begins one and not a group.
     fn insert_end(&self, open: usize) -> Option<usize> {
         const NEARBY_BYTES: usize = 48;
-        if self.terms.grammar() == Grammar::Earlier {
-            return earlier::insert_end(self.text, open);
-        }
         let close = open + self.text[open..].bytes().take(NEARBY_BYTES).position(|byte| byte == b')')?;
         let before = nearby_end(&self.text[..open]).trim_end();
         let follows_section = before.ends_with(|last: char| last.is_ascii_alphanumeric() || last == ')')
@@ -244,7 +238,7 @@ impl<'a> Lexer<'a> {
             rest.find(|character| ends(character) || matches!(character, '(' | ')')).unwrap_or(rest.len());
         let context = Context { before: &self.text[..start], chunk: &rest[..head], after: &rest[head..] };
         let problem = operator::near_field(context).or_else(|| operator::near_operator(context));
-        if let Some(problem) = problem.filter(|_| self.terms.release.is_none()) {
+        if let Some(problem) = problem {
             return Err(self.error(start, problem));
         }
         if let Some((token, width)) = operator::read(context).map_err(|problem| self.error(start, problem))? {
@@ -272,10 +266,6 @@ impl<'a> Lexer<'a> {
     fn flush(&mut self, end: usize) -> Result<(), QueryError> {
         let mut words = self.words(self.pending..end)?;
         let mut wholes = citations::part_parties(self.text, &mut words);
-        let (grammar, is_newest) = (self.terms.grammar(), self.terms.release.is_none());
-        if grammar == Grammar::Earlier {
-            wholes.clear();
-        }
         citations::part_initials(&mut words);
         let mut rest = &words[..];
         let mut last_citation = &words[..0];
@@ -290,9 +280,8 @@ impl<'a> Lexer<'a> {
                 continue;
             }
             let before = &words[..words.len() - rest.len()];
-            let is_meant =
-                |found: &Citation| !is_newest || !citations::is_party_and_section(before, rest, found);
-            let (length, role) = match grammar.find(rest).filter(is_meant) {
+            let is_meant = |found: &Citation| !citations::is_party_and_section(before, rest, found);
+            let (length, role) = match citations::find(rest).filter(is_meant) {
                 Some(found) => {
                     self.cited = Some(found.kind);
                     (found.length, Role::Citation(found.kind))
@@ -300,16 +289,15 @@ impl<'a> Lexer<'a> {
                 None => {
                     // A citation needs no space after a comma: `Mapp v. Ohio,367 U.S. 643`.
                     let is_cited = |at: usize| {
-                        is_newest
-                            && rest[at].gap.ends_with(',')
+                        rest[at].gap.ends_with(',')
                             && rest[at].starts_with_digit()
                             && !rest[at - 1].starts_with_digit()
-                            && grammar.find(&rest[at..]).is_some()
+                            && citations::find(&rest[at..]).is_some()
                     };
                     let attached =
                         (1..rest.len()).take_while(|&at| rest[at].is_attached() && !is_cited(at)).count();
                     // `No.08-1234` is read as if it had its space.
-                    let is_lead = first.is_one_of(&["no", "nos"]) && grammar.find(&rest[1..]).is_some();
+                    let is_lead = first.is_one_of(&["no", "nos"]) && citations::find(&rest[1..]).is_some();
                     let length = if is_lead { 1 } else { 1 + attached };
                     let is_incidental =
                         rest[..length].iter().all(|word| citations::goes_with(self.cited, word));
@@ -356,7 +344,7 @@ impl<'a> Lexer<'a> {
             word.root = !is_broken && self.text[word.place.end..].starts_with(['!', '*']);
             if word.root {
                 // In Westlaw `jur**` allows two more letters, so a root would find far more than was meant.
-                if self.text[word.place.end..].starts_with("**") && self.terms.grammar() == Grammar::Current {
+                if self.text[word.place.end..].starts_with("**") {
                     return Err(self.error(word.place.end + 1, Problem::MisplacedWildcard));
                 }
                 self.terms.note_root(&word.text).map_err(|problem| self.error(word.place.start, problem))?;

@@ -2,7 +2,7 @@
 
 mod authorities;
 mod cited;
-mod earlier;
+
 mod error;
 mod fields;
 mod lexer;
@@ -24,14 +24,14 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::limits::MAX_QUERY_TEXT_BYTES;
 
 pub use authorities::{Authorities, Citing, citations_in};
-pub use earlier::{EarlierQuery, Release};
+
 pub use error::{Problem, QueryError};
 pub use fields::{FieldName, FieldQuery, Fielded};
 pub(crate) use spelling::{NAME_WORDS, RAILROAD};
 use terms::Terms;
 
 use crate::{
-    List, Mark, Rules, Unit,
+    List, Mark, Unit,
     scan::Scan,
     words::{is_implied, is_unspaced_word},
 };
@@ -48,8 +48,6 @@ pub enum Syntax {
 /// What decides how a text is read, besides its syntax.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Manner {
-    /// If there is one, the text is read as this earlier release read it.
-    pub release: Option<Release>,
     pub plurals: bool,
     /// The text is what stood beside a query's fields, so it is read as one side of an `AND` is.
     pub is_operand: bool,
@@ -148,20 +146,14 @@ pub struct Query {
     groups: Vec<Pattern>,
     pub(crate) forms: Vec<plurals::Form>,
     pub(crate) passages: u8,
-    pub(crate) has_first_snippets: bool,
-    pub(crate) has_first_passages: bool,
+
     pub(crate) quotes_elsewhere: bool,
 }
 
 impl Query {
     /// A text without any word gives a query that matches nothing.
     pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
-        Self::parse_as(text, syntax, None)
-    }
-
-    /// With `release`, the text is read as that earlier one read it.
-    pub fn parse_as(text: &str, syntax: Syntax, release: Option<Release>) -> Result<Self, QueryError> {
-        Self::parse_into(text, syntax, Terms::of(Manner { release, ..Manner::default() }), false, None)
+        Self::parse_into(text, syntax, Terms::default(), false, None)
     }
 
     /// As [`Self::parse`], and also says how the text was understood, in a form that parses to the same query.
@@ -175,9 +167,8 @@ impl Query {
     }
 
     pub fn understand_as(text: &str, syntax: Syntax, manner: Manner) -> Result<(Self, String), QueryError> {
-        let Manner { release, plurals, .. } = manner;
+        let plurals = manner.plurals;
         if syntax == Syntax::Legal
-            && release.is_none()
             && let Some(at) = plurals::misplaced_mark(text)
         {
             return Err(QueryError::new(text, at, Problem::MisplacedExactMark));
@@ -218,11 +209,18 @@ impl Query {
 
     /// The words that it looks for, as text without operators. A run of unspaced characters is given whole.
     pub fn sought(&self) -> String {
-        let sought = self
-            .terms
-            .iter()
-            .filter(|term| term.repeats > 0 && !is_unspaced_word(&term.text) && !term.is_implied());
-        Vec::from_iter(sought.map(|term| term.text.as_str())).join(" ")
+        let mut sought = String::new();
+        let mut follows_unspaced = false;
+        for term in self.terms.iter().filter(|term| term.repeats > 0 && !term.is_implied()) {
+            let is_unspaced = is_unspaced_word(&term.text);
+            let is_in_run = follows_unspaced && is_unspaced;
+            sought.extend([
+                if sought.is_empty() || is_in_run { "" } else { " " },
+                term.text.trim_end_matches('_'),
+            ]);
+            follows_unspaced = is_unspaced;
+        }
+        sought
     }
 
     /// The unquoted citations, docket numbers and runs of unspaced characters, whose words score only where
@@ -244,11 +242,6 @@ impl Query {
             forms: self.forms.clone(),
             ..Self::default()
         }
-    }
-
-    /// The query whose snippets are those of version 0.1.0, which marked common words too and never stretched one.
-    pub fn with_first_snippets(&self) -> Self {
-        Self { has_first_snippets: true, ..self.clone() }
     }
 
     /// Whether the query has a quote, an operator or a connector, or is only citations, so that every hit
@@ -275,7 +268,7 @@ impl Query {
 
     /// Whether a document with this text matches.
     pub fn matches(&self, text: &str) -> bool {
-        self.tester().matches(text, Rules::NEWEST)
+        self.tester().matches(text)
     }
 
     /// For many texts.
@@ -284,13 +277,8 @@ impl Query {
     }
 
     /// As [`Self::matches`], but gives up as [`Condition::holds`] does.
-    pub fn try_matches<E>(
-        &self,
-        text: &str,
-        rules: Rules,
-        stop: &mut dyn FnMut() -> Result<(), E>,
-    ) -> Result<bool, E> {
-        self.tester().try_matches(text, rules, stop)
+    pub fn try_matches<E>(&self, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<bool, E> {
+        self.tester().try_matches(text, stop)
     }
 }
 
@@ -301,18 +289,13 @@ pub struct Tester<'q> {
 }
 
 impl Tester<'_> {
-    pub fn matches(&mut self, text: &str, rules: Rules) -> bool {
-        let Ok(verdict) = self.try_matches::<Infallible>(text, rules, &mut || Ok(()));
+    pub fn matches(&mut self, text: &str) -> bool {
+        let Ok(verdict) = self.try_matches::<Infallible>(text, &mut || Ok(()));
         verdict
     }
 
-    fn try_matches<E>(
-        &mut self,
-        text: &str,
-        rules: Rules,
-        stop: &mut dyn FnMut() -> Result<(), E>,
-    ) -> Result<bool, E> {
-        self.scan.read(text, rules);
+    fn try_matches<E>(&mut self, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<bool, E> {
+        self.scan.read(text);
         match &self.query.condition {
             Some(condition) => condition.holds(&mut self.scan, stop),
             None => Ok(self.scan.found_any()),

@@ -19,13 +19,10 @@ use super::{
     outline::{Outline, plain_words},
     plurals::is_exact,
     reading::{self, Reading},
-    spelling::{Phrase, earlier_word, runs, unsplit_words},
+    spelling::Phrase,
     terms::Terms,
 };
-use crate::{
-    citations::{Grammar, Role},
-    matching::distinct,
-};
+use crate::{citations::Role, matching::distinct};
 
 pub(super) fn parse_plain(
     text: &str,
@@ -34,11 +31,8 @@ pub(super) fn parse_plain(
     understood: Option<&mut String>,
 ) -> Result<Query, QueryError> {
     let words = terms.read(text, 0..text.len())?;
-    let unsplit = runs(&words).flat_map(|run| unsplit_words(text, run));
-    for word in
-        words.iter().map(|word| word.text.clone()).chain(unsplit).chain(words.iter().filter_map(earlier_word))
-    {
-        let id = terms.id(&word, false, None);
+    for word in &words {
+        let id = terms.id(&word.text, false, None);
         terms.list[id].repeats += 1;
     }
     for word in words.iter().filter(|word| plurals && !is_exact(text, word.place.start)) {
@@ -86,10 +80,10 @@ pub(super) fn parse_legal(
     }
     let binds = binds || citations.is_some();
     let condition = citations.or((binds || condition.needs_positions()).then_some(condition));
-    let grammar = parser.terms.grammar();
+
     let Terms { list: terms, groups, forms, .. } = parser.terms;
     let mut query = Query { terms, condition, binds, groups, forms, ..Query::default() };
-    if has_operator && grammar == Grammar::Current {
+    if has_operator {
         query.drop_unused_terms();
     }
     Ok(query)

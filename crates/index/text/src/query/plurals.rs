@@ -10,10 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Pattern, Query, Slot, TermId, lexer::is_quote, operator::HYPHENS, spelling::Phrase, terms::Terms,
 };
-use crate::{
-    Statistics, Words,
-    inflection::{Inflection, other_forms},
-};
+use crate::{Statistics, Words, inflection::other_forms};
 
 /// A term that was added as the plural or singular of one that the query has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,9 +64,8 @@ impl Terms {
         if term.root || term.group.is_some() {
             return Vec::new();
         }
-        let rules = if self.release.is_some() { Inflection::First } else { Inflection::Second };
-        let added =
-            Vec::from_iter(other_forms(&term.text, rules).iter().map(|form| self.id(form, false, None)));
+
+        let added = Vec::from_iter(other_forms(&term.text).iter().map(|form| self.id(form, false, None)));
         if self.forms.iter().all(|form| form.written != written) {
             self.forms.extend(added.iter().map(|&added| Form { written, added }));
         }

@@ -10,7 +10,7 @@ use super::{
     lower_case, sentence,
     terms::Terms,
 };
-use crate::citations::{self, Compound, Grammar, Piece, Role, ampersands};
+use crate::citations::{self, Compound, Piece, Role, ampersands};
 
 pub(super) struct Reading {
     /// Each with its byte offset.
@@ -20,9 +20,9 @@ pub(super) struct Reading {
 
 pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
     let loose = tokenize(text, terms, &[])?;
-    let may_have_any = loose.terms.release.is_none() && text.contains('&');
+
     let beside_subjects =
-        if may_have_any { ampersands::beside_subjects(&loose.pieces(text)) } else { Vec::new() };
+        if text.contains('&') { ampersands::beside_subjects(&loose.pieces(text)) } else { Vec::new() };
     let reading = with_names(text, loose)?;
     match beside_subjects.into_iter().find(|&at| !reading.tokens.contains(&(at, Token::And))) {
         Some(at) => Err(QueryError::new(text, at, Problem::UnclearAmpersand)),
@@ -40,8 +40,8 @@ fn with_names(text: &str, mut loose: Reading) -> Result<Reading, QueryError> {
         }
         loose.tokens.retain(|(_, token)| !token.is_operator());
     }
-    if loose.terms.grammar() == Grammar::Current && loose.may_have_operator() {
-        let compounds = citations::compounds(&loose.pieces(text), loose.terms.release);
+    if loose.may_have_operator() {
+        let compounds = citations::compounds(&loose.pieces(text));
         if !compounds.is_empty() {
             let mut joined = tokenize(text, loose.terms.emptied(), &compounds)?;
             let outcome = joined.join(text);
@@ -63,7 +63,7 @@ fn with_names(text: &str, mut loose: Reading) -> Result<Reading, QueryError> {
 pub(super) fn is_inside_item(text: &str, at: usize) -> bool {
     let Ok(Reading { tokens, terms }) = tokenize(text, Terms::default(), &[]) else { return false };
     let pieces = cited::pieces(text, &tokens, &terms);
-    let compounds = citations::compounds(&pieces, None);
+    let compounds = citations::compounds(&pieces);
     let mut places = pieces.iter().map(|it| &it.place).chain(compounds.iter().map(|it| &it.place));
     places.any(|place| place.start < at && at < place.end)
 }
@@ -73,10 +73,9 @@ impl Reading {
         cited::pieces(text, &self.tokens, &self.terms)
     }
 
-    /// Whether it would be plain words but for its `&`. Earlier releases took each for an operator.
+    /// Whether it would be plain words but for its `&`.
     fn has_only_ampersands(&self, text: &str) -> bool {
-        self.terms.release.is_none()
-            && !self.terms.is_operand
+        !self.terms.is_operand
             && self.has_operator()
             && !self.has_root()
             && self.pieces(text).iter().all(|piece| piece.role != Role::Other)
@@ -105,14 +104,12 @@ impl Reading {
     /// Makes items of the citations, and decides which signs and words are operators.
     fn join(&mut self, text: &str) -> Result<(), QueryError> {
         let pieces = cited::pieces(text, &self.tokens, &self.terms);
-        let items = self.terms.grammar().items(&pieces);
+        let items = citations::items(&pieces);
         cited::join(&mut self.tokens, &items);
         sentence::read_signs(text, &mut self.tokens)?;
         let has_root = self.has_root();
         lower_case::read_operators(text, &mut self.tokens, has_root)?;
-        if self.terms.grammar() == Grammar::Earlier {
-            Ok(())
-        } else if let Some(at) = citations::unread(&pieces, &items, self.has_sure_operator(text)) {
+        if let Some(at) = citations::unread(&pieces, &items, self.has_sure_operator(text)) {
             Err(QueryError::new(text, at, Problem::UnreadCitation))
         } else if let Some(at) = self.partly_excluded_name(text) {
             Err(QueryError::new(text, at, Problem::PartlyExcluded))
@@ -140,8 +137,7 @@ impl Reading {
                 [true, true, true, _] | [_, true, true, true]
             )
         };
-        let mut places =
-            (0..self.tokens.len()).filter(|&place| self.terms.release.is_none() && is_and_or(place));
+        let mut places = (0..self.tokens.len()).filter(|&place| is_and_or(place));
         let place = places.find(|&place| {
             (is_in_capitals(place) && !is_in_heading(place)) || self.has_sure_operator(text)
         })?;
@@ -155,10 +151,7 @@ impl Reading {
             word.starts_with(|first: char| first.is_uppercase() || first.is_ascii_digit())
                 && !word.contains(' ')
         };
-        let is_link = |(_, token): &&(usize, Token)| {
-            matches!(token, Token::Bare(it, _) if ["and", "of", "or", "the"].contains(&&text[it.place.clone()]))
-                && self.terms.release.is_none()
-        };
+        let is_link = |(_, token): &&(usize, Token)| matches!(token, Token::Bare(it, _) if ["and", "of", "or", "the"].contains(&&text[it.place.clone()]));
         let place = |(_, token): &(usize, Token)| match token {
             Token::Bare(phrase, _) => Some(phrase.place.clone()),
             Token::Cited(cited) => Some(cited.place.clone()),

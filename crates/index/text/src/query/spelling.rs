@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use super::{Pattern, Release, Slot, TermId, earlier, terms::Terms};
+use super::{Pattern, Slot, TermId, terms::Terms};
 use crate::{
-    List, Mark, Rules, Words,
-    citations::{self, Citation, Grammar, Kind, SECTION_WORDS, VERSUS, spellings},
+    List, Mark,
+    citations::{self, Citation, Kind, SECTION_WORDS, VERSUS, spellings},
     words::blocks_with,
     written::{Written, joined},
 };
@@ -137,24 +137,6 @@ impl Variants {
             ..Self::default()
         }
     }
-}
-
-/// The runs of words that nothing parts and that have a character of an unspaced script.
-pub(super) fn runs<'a, 'q>(words: &'a [Written<'q>]) -> impl Iterator<Item = &'a [Written<'q>]> {
-    words.chunk_by(|a, b| a.place.end == b.place.start).filter(|run| run.iter().any(Written::is_unspaced))
-}
-
-/// The words that a run is in a filing that was split by the first rules.
-pub(super) fn unsplit_words(query: &str, run: &[Written<'_>]) -> Vec<String> {
-    let mut words = Words::under(Rules::First, &query[run[0].place.start..run[run.len() - 1].place.end]);
-    std::iter::from_fn(|| words.next_word().map(|word| word.text.to_owned())).collect()
-}
-
-/// The word as filings have it that were put before an ʻokina made no difference, if that is another.
-pub(super) fn earlier_word(word: &Written<'_>) -> Option<String> {
-    let mut words = Words::under(Rules::Third, Some(word.raw).filter(|raw| !raw.is_ascii())?);
-    let earlier = words.next_word().filter(|earlier| earlier.end == word.raw.len())?;
-    (earlier.text != word.text).then(|| earlier.text.to_owned())
 }
 
 /// A long page number, with and without its comma.
@@ -310,8 +292,8 @@ impl Builder<'_> {
         self.slots.push(Slot { spellings, sign, list, is_page: false, not_before });
     }
 
-    /// Adds a broken word, one with an ʻokina, or a run of unspaced characters, if one begins at `all[at]`. Returns its length.
-    fn push_two_readings(&mut self, query: &str, all: &[Written<'_>], at: usize) -> Option<usize> {
+    /// Adds a broken word or a run of unspaced characters, if one begins at `all[at]`. Returns its length.
+    fn push_two_readings(&mut self, all: &[Written<'_>], at: usize) -> Option<usize> {
         let words = &all[at..];
         let touching =
             1 + words.windows(2).take_while(|pair| pair[0].place.end == pair[1].place.start).count();
@@ -330,16 +312,9 @@ impl Builder<'_> {
                 spellings.push(ids.collect());
             }
             (second + 1 + usize::from(is_broken_again), spellings)
-        } else if let Some(earlier) = earlier_word(&words[0]).filter(|_| touching == 1) {
-            (1, vec![self.written(&words[..1]), vec![self.scoring(&earlier, words[0].root)]])
         } else {
-            let run = runs(&words[..touching]).next()?;
-            let split = self.written(run);
-            let unsplit = unsplit_words(query, run);
-            let is_root = |at: usize| run[run.len() - 1].root && at + 1 == unsplit.len();
-            let unsplit =
-                Vec::from_iter(unsplit.iter().enumerate().map(|(at, word)| self.scoring(word, is_root(at))));
-            (touching, [split, unsplit].into_iter().filter(|spelling| !spelling.is_empty()).collect())
+            let run = Some(&words[..touching]).filter(|run| run.iter().any(Written::is_unspaced))?;
+            (touching, vec![self.written(run)])
         };
         self.slots.push(Slot { spellings, ..Slot::default() });
         Some(length)
@@ -378,15 +353,12 @@ struct Cited<'a, 'q> {
     start: usize,
     words: &'a [Written<'q>],
     citation: Citation,
-    grammar: Grammar,
 }
 
 impl<'a, 'q> Cited<'a, 'q> {
-    fn find(phrase: &'a [Written<'q>], start: usize, grammar: Grammar) -> Option<Self> {
-        let citation = grammar.find(&phrase[start..])?;
-        // Earlier releases looked for the next citation from the end of this one's name.
-        let length = if grammar == Grammar::Earlier { citation.name.end } else { citation.length };
-        Some(Self { start, words: &phrase[start..start + length], citation, grammar })
+    fn find(phrase: &'a [Written<'q>], start: usize) -> Option<Self> {
+        let citation = citations::find(&phrase[start..])?;
+        Some(Self { start, words: &phrase[start..start + citation.length], citation })
     }
 
     fn has_volume(&self) -> bool {
@@ -408,22 +380,15 @@ impl<'a, 'q> Cited<'a, 'q> {
             return (at == start).then(|| of(name.len(), spellings::of_docket(name)));
         }
         // A word in pieces has its two readings instead.
-        if self.grammar == Grammar::Current && name.iter().any(|word| word.marks.has(Mark::Rejoined)) {
+        if name.iter().any(|word| word.marks.has(Mark::Rejoined)) {
             return None;
         }
         if at < start {
             let early = spellings::of_early_volume(&self.words[0], name).filter(|_| start == 1);
             let mut spellings = early?;
-            if self.grammar == Grammar::Current {
-                // The opinions of that time wrote `10 Wheat. Rep. 66`.
-                spellings
-                    .extend(Vec::from_iter(spellings.iter().rev().take(2).map(|own| format!("{own} rep"))));
-            }
+            // The opinions of that time wrote `10 Wheat. Rep. 66`.
+            spellings.extend(Vec::from_iter(spellings.iter().rev().take(2).map(|own| format!("{own} rep"))));
             return Some(of(end, spellings));
-        }
-        if self.grammar == Grammar::Earlier {
-            return (at == start && self.has_volume())
-                .then(|| of(name.len(), earlier::reporter_spellings(name)));
         }
         let word = &self.words[at];
         if at == start && (self.has_volume() || spellings::is_listed(name)) {
@@ -457,8 +422,6 @@ impl<'a, 'q> Cited<'a, 'q> {
 /// The phrase of `words`, which are not empty. If `is_group`, they score only where the whole phrase is found.
 pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: &mut Terms) -> Phrase {
     let group = (is_group && words.iter().all(|word| !word.root)).then_some(terms.groups.len());
-    let grammar = terms.grammar();
-    let reads_sections = terms.release != Some(Release::Second);
     let mut builder = Builder { terms, group, slots: Vec::new(), scoring: Vec::new() };
     let is_name =
         words[1..].iter().any(|word| word.is_one_of(&["v", "vs"]) || word.marks.has(Mark::Ampersand));
@@ -467,15 +430,14 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
     while let Some(word) = words.get(at) {
         let is_page = cited.as_ref().is_some_and(|cited| cited.has_page_at(at)) && word.starts_with_digit();
         if cited.as_ref().is_none_or(|cited| at >= cited.start + cited.words.len()) {
-            cited = Cited::find(words, at, grammar);
+            cited = Cited::find(words, at);
         }
-        let may_end_party = grammar == Grammar::Current && is_name && at > 0 && !word.is_attached();
+        let may_end_party = is_name && at > 0 && !word.is_attached();
         if may_end_party && word.is_one_of(VERSUS) && at + 1 < words.len() {
             PARTY_ENDINGS.iter().for_each(|endings| builder.push(&[], &Variants::of(0, endings)));
         }
-        if let Some(unwritten) = words[..at]
-            .last()
-            .map_or_else(|| section_lead(words).filter(|_| reads_sections), |last| between(last, word))
+        if let Some(unwritten) =
+            words[..at].last().map_or_else(|| section_lead(words), |last| between(last, word))
         {
             builder.push(&[], &unwritten);
         }
@@ -483,15 +445,13 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
             || builder.slots.last().is_some_and(|slot| slot.list == Some(List::Sections));
         let variants = if let Some(variants) = cited.as_ref().and_then(|cited| cited.variants(at)) {
             variants
-        } else if let Some(length) = builder.push_two_readings(query, words, at) {
+        } else if let Some(length) = builder.push_two_readings(words, at) {
             at += length;
             continue;
         } else if word.marks.has(Mark::Aside) && word.gap.ends_with(" *") && at > 0 && at + 1 < words.len() {
             // A passage that is pasted with its page mark is also found where it is quoted without.
             Variants::of(1, &[""])
-        } else if let Some(variants) =
-            (is_section && reads_sections).then(|| range_spellings(&words[at..])).flatten()
-        {
+        } else if let Some(variants) = is_section.then(|| range_spellings(&words[at..])).flatten() {
             variants
         } else if may_end_party && word.is_one_of(RAILROAD) {
             Variants::of(1, RAILROAD)

@@ -6,15 +6,11 @@ use foldhash::{HashMap, HashSet};
 use tidemark_core::limits::MAX_QUERY_WORDS;
 
 use super::{
-    Manner, Pattern, Problem, QueryError, Release, Term, TermId,
+    Manner, Pattern, Problem, QueryError, Term, TermId,
     error::{MAX_ROOTS, MIN_ROOT_CHARACTERS},
     plurals::Form,
 };
-use crate::{
-    Mark, Words,
-    citations::{Grammar, is_label},
-    written::Written,
-};
+use crate::{Mark, Words, citations::is_label, written::Written};
 
 /// A query's terms, and the groups that some belong to.
 #[derive(Default)]
@@ -22,8 +18,6 @@ pub(super) struct Terms {
     pub list: Vec<Term>,
     pub groups: Vec<Pattern>,
     pub forms: Vec<Form>,
-    /// If there is one, the query is read as this earlier release read it.
-    pub release: Option<Release>,
     /// See [`Manner::is_operand`].
     pub is_operand: bool,
     ids: HashMap<(String, bool, Option<usize>), TermId>,
@@ -33,30 +27,19 @@ pub(super) struct Terms {
 }
 
 impl Terms {
-    pub fn of(Manner { release, is_operand, .. }: Manner) -> Self {
-        Self { release, is_operand, ..Self::default() }
+    pub fn of(Manner { is_operand, .. }: Manner) -> Self {
+        Self { is_operand, ..Self::default() }
     }
 
     /// For reading the text again, in the same manner.
     pub fn emptied(&self) -> Self {
-        Self { release: self.release, is_operand: self.is_operand, ..Self::default() }
-    }
-
-    pub fn grammar(&self) -> Grammar {
-        match self.release {
-            None | Some(Release::Fourth) => Grammar::Current,
-            Some(Release::Third | Release::Second) => Grammar::Earlier,
-        }
+        Self { is_operand: self.is_operand, ..Self::default() }
     }
 
     /// The words at `place` in the query, which count toward its limit.
     pub fn read<'a>(&mut self, query: &'a str, place: Range<usize>) -> Result<Vec<Written<'a>>, QueryError> {
         let text = &query[place.clone()];
-        let mut words = if self.grammar() == Grammar::Earlier {
-            Words::of_earlier_query(text)
-        } else {
-            Words::of_query(text)
-        };
+        let mut words = Words::of_query(text);
         let mut all = Vec::<Written<'a>>::new();
         let mut previous_end = 0;
         let mut broken_end = 0;

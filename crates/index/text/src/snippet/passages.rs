@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cut, Extent, MAX_BYTES, MAX_MATCHES, Match, Snippet, WORDS, cut,
     elsewhere::required,
-    first_pages,
     star_pages::{Pages, leading_bytes},
     window,
 };
@@ -35,12 +34,6 @@ impl Query {
         self.passages = count;
         self
     }
-
-    /// The same query, with the passages and pages of version 0.4.0.
-    pub fn with_first_passages(mut self) -> Self {
-        self.has_first_passages = true;
-        self
-    }
 }
 
 /// The words that better passages have left, with the weight of their best matches and where those are.
@@ -54,9 +47,8 @@ pub(super) fn best<E>(
     (matches, weights): (&[Match], &[u32]),
     stop: &mut dyn FnMut() -> Result<(), E>,
 ) -> Result<Vec<Passage>, E> {
-    let is_first = query.has_first_passages;
-    let pages = (!is_first).then(|| Pages::of(text));
-    let mut unshown = match query.condition().filter(|_| query.binds() && !is_first) {
+    let pages = Pages::of(text);
+    let mut unshown = match query.condition().filter(|_| query.binds()) {
         Some(condition) => unless_stopped(scan, stop, |places| required(condition, MAX_MATCHES, places))?,
         None => Vec::new(),
     };
@@ -68,8 +60,7 @@ pub(super) fn best<E>(
         && let Some((_, span, words)) = take_next(query, &mut stretches, &unshown)
     {
         stop()?;
-        let extent =
-            Extent { words: WORDS, within: words.clone(), slack: if is_first { 0 } else { SLACK_WORDS } };
+        let extent = Extent { words: WORDS, within: words.clone(), slack: SLACK_WORDS };
         let mut made = cut(text, scan, matches, span, extent);
         made.end_on_a_whole_word(text, scan);
         if let Some(span) = span {
@@ -78,14 +69,12 @@ pub(super) fn best<E>(
             stretches.sort_by_key(|&(weight, span, _)| (weight, Reverse(span)));
         }
         unshown.retain(|spans| !spans.iter().any(|span| made.words.contains(&span.first)));
-        if let Some(pages) = &pages {
-            taken.iter().for_each(|bytes| made.stay_out_of(text, bytes));
-            made.stay_on_known_pages(text, pages);
-        }
+        taken.iter().for_each(|bytes| made.stay_out_of(text, bytes));
+        made.stay_on_known_pages(text, &pages);
         if !made.bytes.is_empty() {
             made.drop_leading_mark(text);
             taken.push(made.bytes.clone());
-            passages.push(placed(text, made, pages.as_ref()));
+            passages.push(placed(text, made, &pages));
         }
     }
     Ok(passages)
@@ -180,13 +169,9 @@ impl Cut {
     }
 }
 
-/// Without `pages`, its page is the one that version 0.4.0 gave.
-fn placed(text: &str, Cut { snippet, bytes, .. }: Cut, pages: Option<&Pages<'_>>) -> Passage {
+fn placed(text: &str, Cut { snippet, bytes, .. }: Cut, pages: &Pages<'_>) -> Passage {
     let start = text[..bytes.start].chars().count() as u32;
-    let ends = match pages {
-        Some(pages) => pages.of_bytes(bytes),
-        None => first_pages::page_at(text, bytes.start).map(|page| [page; 2]),
-    };
+    let ends = pages.of_bytes(bytes);
     Passage {
         place: start..start + snippet.text.chars().count() as u32,
         text: snippet.text,

@@ -20,7 +20,6 @@ pub enum Unit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Boundary {
     None,
-    Sentence,
     Paragraph,
 }
 

@@ -1,15 +1,15 @@
 //! Splits text into words, the same way for filings and for queries.
 //!
 //! A word is a run of letters and digits, folded so that case, accents and ligatures make no difference.
-//! Dotted initials are one word, and a possessive `'s` is none. The [`Rules`] are part of the stored format:
-//! the index finds the words of a deleted filing by reading its text again.
+//! Dotted initials are one word, and a possessive `'s` is none. The rules are part of the stored format, since the
+//! index finds the words of a deleted filing by reading its text again. A change to released rules takes a new level.
 
 mod ascii;
 mod boundary;
 mod breaks;
 mod calls;
 mod codes;
-mod earlier;
+
 mod fold;
 mod footnotes;
 mod layout;
@@ -35,29 +35,6 @@ pub(crate) use pages::{MAX_PRINTED_WORDS, page_mark_end, starred_end};
 pub(crate) use ranges::{blocks_with, is_implied};
 use reader::Reader;
 
-/// A version of the rules for words. A stored row names the one that split it, so none may ever change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Rules {
-    /// Marks only sentences and paragraphs.
-    First,
-    /// Rejoins words that a hyphen broke at a line end, makes a word of each character in scripts without
-    /// spaces, and marks page marks and signs.
-    Second,
-    /// Also reads running headers, page marks inside words, reporters' own names, and lists of sections.
-    Third,
-    /// Also reads words in pieces, the ʻokina, ranges of sections, thousands, and footnotes in mid-sentence.
-    Fourth,
-    /// Also reads a word that footnotes part, a footnote that runs on below a typed rule, and sections in wide digits or after `Code`.
-    Fifth,
-    /// Also reads text as PDF readers and word processors write it, a code's edition, and the states' codes.
-    Sixth,
-}
-
-impl Rules {
-    /// Those of new filings and of queries.
-    pub const NEWEST: Self = Self::Sixth;
-}
-
 /// One word, with where it stood in the text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Word<'a> {
@@ -72,31 +49,18 @@ pub struct Word<'a> {
 }
 
 /// Reads a text's words in order, without allocating for each.
-pub struct Words<'a> {
-    newest: Reader<'a>,
-    /// It reads in place of `newest`, if the text is under earlier rules.
-    earlier: Option<Box<earlier::Reader<'a>>>,
-}
+pub struct Words<'a>(Reader<'a>);
 
 impl<'a> Words<'a> {
     /// The longest word that [`Self::read_ordinary`] takes.
     pub const ORDINARY_BYTES: usize = 12;
 
     pub fn new(text: &'a str) -> Self {
-        Self::under(Rules::NEWEST, text)
+        Self(Reader::of_filing(text))
     }
 
     pub(crate) fn of_query(text: &'a str) -> Self {
-        Self { newest: Reader::of_query(text), earlier: None }
-    }
-
-    pub(crate) fn of_earlier_query(text: &'a str) -> Self {
-        Self { earlier: Some(Box::new(earlier::Reader::of_query(text))), ..Self::of_query(text) }
-    }
-
-    pub fn under(rules: Rules, text: &'a str) -> Self {
-        let earlier = (rules < Rules::NEWEST).then(|| Box::new(earlier::Reader::under(rules, text)));
-        Self { newest: Reader::of_filing(text), earlier }
+        Self(Reader::of_query(text))
     }
 
     #[inline]
@@ -106,21 +70,14 @@ impl<'a> Words<'a> {
 
     #[inline]
     pub fn next_with_marks(&mut self) -> Option<(Word<'_>, Marks)> {
-        match &mut self.earlier {
-            None => self.newest.next_with_marks(),
-            Some(earlier) => earlier.next_with_marks(),
-        }
+        self.0.next_with_marks()
     }
 
     /// Visits the [heads](Word::head) of the next words, for as long as they are ordinary ones, which have no
     /// marks. It may stop sooner, so call it before each [`Self::next_word`] or [`Self::next_with_marks`].
     #[inline(always)]
     pub fn read_ordinary(&mut self, visit: impl FnMut(u128)) {
-        let run = match &mut self.earlier {
-            None => self.newest.ordinary_run(),
-            Some(earlier) => earlier.ordinary_run(),
-        };
-        if let Some(run) = run {
+        if let Some(run) = self.0.ordinary_run() {
             run.read(visit);
         }
     }

@@ -169,7 +169,7 @@ impl Run<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Marks, Rules};
+    use crate::Marks;
 
     #[test]
     fn every_byte_is_classed_alike_in_both_forms() {
@@ -193,27 +193,14 @@ mod tests {
             random = random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
             (random >> 33) as usize % count
         };
-        for round in 0..50_000 {
+        for _ in 0..50_000 {
             let (kinds_of_word, kinds_of_gap) = (1 + pick(words.len()), 1 + pick(gaps.len()));
             let mut text = String::new();
             for _ in 0..pick(60) {
                 text.extend([gaps[pick(kinds_of_gap)], words[pick(kinds_of_word)]]);
             }
             let mut read = |short_cut: bool| {
-                let (mut reader, mut all) = (
-                    Words::under(
-                        [
-                            Rules::First,
-                            Rules::Second,
-                            Rules::Third,
-                            Rules::Fourth,
-                            Rules::Fifth,
-                            Rules::Sixth,
-                        ][(round % 10).min(5)],
-                        &text,
-                    ),
-                    Vec::new(),
-                );
+                let (mut reader, mut all) = (Words::new(&text), Vec::new());
                 loop {
                     if short_cut {
                         let before = all.len();

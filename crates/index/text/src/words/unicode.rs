@@ -42,13 +42,6 @@ pub(super) fn is_lowercase(character: char) -> bool {
             && !is_later(character))
 }
 
-pub(super) fn is_uppercase(character: char) -> bool {
-    character.is_ascii_uppercase()
-        || (!character.is_ascii()
-            && CodePointSetData::new::<Uppercase>().contains(character)
-            && !is_later(character))
-}
-
 pub(super) fn to_lowercase(character: char) -> char {
     if is_later(character) { character } else { CaseMapper::new().simple_lowercase(character) }
 }

@@ -29,7 +29,6 @@ mod placement;
 mod readiness;
 mod recovered_voters;
 mod resent_drafts;
-mod resplit;
 mod returning;
 mod seeds;
 mod since;

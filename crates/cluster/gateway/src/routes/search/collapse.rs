@@ -27,7 +27,7 @@ fn groups_left_out() -> Warning {
 
 impl Attempt<'_> {
     pub(super) fn grouping(&self) -> Option<Grouping> {
-        Some(Grouping { fields: self.plan.collapse.clone()?, groups_blanks: self.is_of_earlier_release() })
+        Some(Grouping { fields: self.plan.collapse.clone()? })
     }
 
     /// As [`Self::page`], of the candidates that come first in their groups.

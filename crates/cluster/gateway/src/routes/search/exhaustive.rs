@@ -104,7 +104,7 @@ impl Attempt<'_> {
     ) -> Result<Selection, Failure> {
         let mut since = wanted.since.map(|commits| Since { commits, ..Since::default() });
         let mut further = Further::default();
-        if let Some(since) = since.as_mut().filter(|_| !self.is_of_earlier_release()) {
+        if let Some(since) = &mut since {
             if applied.warning.as_ref().is_some_and(voids_since) {
                 since.commits = Commits::default();
             }

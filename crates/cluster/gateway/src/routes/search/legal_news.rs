@@ -43,9 +43,6 @@ impl LegalAttempt<'_> {
             further.keys = self.further_matches(gather).await?.keys;
             cases = self.look_up(&call, &mut left_out).await?;
         }
-        if let Citing::Reworded(query) = &self.legal.citing {
-            further.keyword.push(self.attempt.stage_of(query.clone()).await?);
-        }
         renewed.keys = cases.iter().map(|case| case.key).collect();
         further.keys.extend(renewed.keys.iter().chain(left_out.values().flatten()));
         Ok((further, renewed))

@@ -2,7 +2,6 @@
 
 mod attempt;
 mod collapse;
-mod earlier_holds;
 mod exhaustive;
 mod legal;
 mod legal_news;
@@ -11,6 +10,7 @@ mod signature;
 mod since;
 mod unmatched;
 mod unproved;
+mod upgraded;
 
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, SearchRequest, SearchResponse};
@@ -51,14 +51,13 @@ impl Gateway {
         mut request: SearchRequest,
         sent: Option<Box<RawValue>>,
     ) -> Result<SearchResponse, ApiError> {
-        let services @ Services { settings, views, ring, .. } = self.services()?;
+        let Services { settings, views, ring, .. } = self.services()?;
         let issuer = match sent {
             Some(sent) => Some(Box::pin(Issuer::new(ring, &mut request, sent)).await?),
             None => None,
         };
-        let release = earlier_holds::release_that_encodes(services, &request).await?;
         let mut request =
-            encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder(), release).await?;
+            encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder()).await?;
         let search = async {
             // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
             let era = views.era();
@@ -80,29 +79,24 @@ impl Gateway {
         // A wait for the key after the search would make its staleness too low.
         let signer = Signer::of(ring, deadline).await?;
         let is_unsigned = request.cursor.as_mut().is_some_and(|cursor| !signer.strip(cursor));
-        let last = earlier_holds::last_commits(services, deadline).await?;
-        let release = earlier_holds::release_that_reads(services, &request, deadline).await?;
-        let text_may_differ = earlier_holds::text_may_differ(release, &request);
+        let last_earlier = upgraded::last_earlier_commit(services, deadline).await?;
         let wants_forms = request.forms;
         let mut plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, cluster) = (settings.clone(), *cluster);
-            let planned =
-                off_thread(self.env(), deadline, move || Plan::new(request, &settings, cluster, release));
+            let planned = off_thread(self.env(), deadline, move || Plan::new(request, &settings, cluster));
             Box::pin(planned).await??
         } else {
-            Plan::new(request, settings, *cluster, release)?
+            Plan::new(request, settings, *cluster)?
         };
         if is_unsigned {
             check_unsigned(&plan)?;
         }
         plan.wanted.deadline = deadline;
-        earlier_holds::keep_first_snippets(services, &mut plan).await?;
         let understood = plan.understood.take();
         let first_seals = plan.resume.filter(|_| !is_unsigned).map(|place| place.view.seals);
         let (plan, metrics) = (&plan, self.counters());
         let mut response = views
             .pinned(&plan.wanted, |pin| async move {
-                earlier_holds::check_upgraded(last, plan.wanted.at.keyword, pin.at.keyword)?;
                 let attempt = Attempt { plan, first_seals, pin, shards, views, metrics };
                 match &plan.exhaustive {
                     None => attempt.run().await,
@@ -116,8 +110,8 @@ impl Gateway {
             metrics.note_stages(&response.stages);
         }
         response.warnings.extend(plan.warning.clone());
-        response.warnings.extend(text_may_differ);
-        response.warnings.extend(earlier_holds::vectors_may_differ(last, plan));
+
+        response.warnings.extend(upgraded::may_differ(last_earlier, plan.wanted.at.keyword));
         if let Some(cursor) = &mut response.cursor {
             signer.sign(cursor);
         }

@@ -1,9 +1,9 @@
-//! Applies the formula and the roles of fields that a search's pinned commit has.
+//! Applies the roles of fields that a search's pinned commit has.
 
 use std::sync::Arc;
 
-use tidemark_api::{ApiError, Warning, WarningCode};
-use tidemark_core::{Commits, Filter, Formula};
+use tidemark_api::Warning;
+use tidemark_core::{Commits, Filter};
 use tokio::time::Instant;
 
 use super::{attempt::Attempt, legal::LegalAttempt, since};
@@ -18,11 +18,6 @@ pub(super) struct Applied<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    /// Whether the commits are from before version 0.5.0, whose holds must list what they listed then.
-    pub(super) fn is_of_earlier_release(&self) -> bool {
-        self.views.last_earlier_commit.get().is_some_and(|last| self.pin.at.keyword <= last.fourth)
-    }
-
     /// The pin must have passed its barrier.
     pub(super) async fn apply_roles(&'a self) -> Result<Applied<'a>, Failure> {
         let plan = self.plan;
@@ -43,39 +38,19 @@ impl<'a> Attempt<'a> {
         let roles = seen.terms.ranking.roles_at(commit);
         let since = plan.exhaustive.as_ref().and_then(|it| it.since).filter(|&it| it != Commits::default());
         let earlier = since.map_or(roles, |since| seen.terms.ranking.roles_at(since.keyword));
-        match seen.terms.ranking.formula_at(commit) {
-            Formula::Stages if plan.field_queries.is_empty() => applied.warning = Some(earlier_ranking()),
-            // A release before those read `ju(scalia)` as words, and no answer here could be the one that was cited.
-            Formula::Stages => return Err(no_fields().into()),
-            Formula::First => {
-                applied.legal = plan.legal.as_deref().map(|legal| LegalAttempt {
-                    attempt: self,
-                    legal,
-                    roles: roles.clone(),
-                    has_new_roles: earlier.title != roles.title || earlier.citation != roles.citation,
-                });
-                if !plan.field_queries.is_empty() {
-                    applied.filter = Arc::new(with_field_queries(&plan.filter, &plan.field_queries, roles)?);
-                    let has_new_fields = earlier != roles
-                        && with_field_queries(&plan.filter, &plan.field_queries, earlier)
-                            .is_ok_and(|earlier| earlier != *applied.filter);
-                    applied.warning =
-                        (has_new_fields && !self.is_of_earlier_release()).then(since::new_fields);
-                }
-            }
+        applied.legal = plan.legal.as_deref().map(|legal| LegalAttempt {
+            attempt: self,
+            legal,
+            roles: roles.clone(),
+            has_new_roles: earlier.title != roles.title || earlier.citation != roles.citation,
+        });
+        if !plan.field_queries.is_empty() {
+            applied.filter = Arc::new(with_field_queries(&plan.filter, &plan.field_queries, roles)?);
+            let has_new_fields = earlier != roles
+                && with_field_queries(&plan.filter, &plan.field_queries, earlier)
+                    .is_ok_and(|earlier| earlier != *applied.filter);
+            applied.warning = has_new_fields.then(since::new_fields);
         }
         Ok(applied)
     }
-}
-
-fn earlier_ranking() -> Warning {
-    let message = "These commits are from a version that had no legal ranking, so the hits are in the order that it \
-                   gave them. A search of newer commits may put other filings first.";
-    Warning { code: WarningCode::EarlierRanking, field: None, message: message.into() }
-}
-
-fn no_fields() -> ApiError {
-    ApiError::invalid(
-        "`text`: at these commits, which an earlier version made, fields cannot be searched in the text; use `filter` for fields",
-    )
 }

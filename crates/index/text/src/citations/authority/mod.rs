@@ -10,7 +10,6 @@ mod reporter;
 use std::ops::Range;
 
 pub(crate) use code::is_party_and_section;
-pub(super) use reporter::REPORTER_PARTS;
 
 use super::{
     Citation, Kind,
