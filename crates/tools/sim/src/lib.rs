@@ -13,6 +13,7 @@ pub mod growth;
 mod holdings;
 mod ledger;
 mod panics;
+mod recovery;
 mod rules;
 mod run;
 mod secrets;

@@ -22,8 +22,7 @@ fn swap_disks(cluster: &Arc<Cluster>, nodes: &[Address], images: &[DiskImage]) {
 
 /// Also opens the cluster.
 pub async fn force_recovery(cluster: &Arc<Cluster>, survivors: &[Address]) {
-    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
-    tidemark_map::force_recovery(&env, &cluster.operator, survivors, deadline).await.unwrap();
+    cluster.force_recovery(survivors).await.unwrap();
     open_past_down_shards(cluster, &cluster.clients().remove(0)).await;
 }
 

@@ -45,8 +45,7 @@ async fn a_recovery_names_times_from_before_the_loss_though_commit_times_are_ahe
         logs[1..].iter().for_each(|lost| cluster.retire(lost));
         sleep(seconds(20)).await;
         cluster.boot(&logs[0]);
-        let deadline = Instant::now() + seconds(20);
-        let whole = tidemark_log::force_recovery(&env, &cluster.operator, &logs[..1], deadline).await;
+        let whole = cluster.force_recovery(&logs[..1]).await;
         let whole = whole.unwrap().unwrap();
 
         let times_in_status = async || {

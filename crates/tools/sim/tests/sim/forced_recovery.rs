@@ -16,7 +16,7 @@ use tidemark_env::Clock;
 use tidemark_map::{AdminError, NodeAction};
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{beyond_the_copies::force_recovery, support::*};
 
@@ -178,8 +178,7 @@ async fn closure(client: &Client) -> OpenRequest {
 
 /// As the command does it, so the cluster stays closed.
 async fn try_recovery(cluster: &Cluster, survivors: &[Address]) -> Result<WholeThrough, AdminError> {
-    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
-    Ok(tidemark_log::force_recovery(&env, &cluster.operator, survivors, deadline).await?.unwrap())
+    Ok(cluster.force_recovery(survivors).await?.unwrap())
 }
 
 pub async fn open(client: &Client) -> Result<(), Failure> {

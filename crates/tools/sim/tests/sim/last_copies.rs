@@ -86,8 +86,7 @@ impl Story {
         let Self { cluster, logs, .. } = self;
         logs[1..].iter().for_each(|log| cluster.kill(log));
         sleep(seconds(3)).await;
-        let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
-        tidemark_log::force_recovery(&env, &cluster.operator, &logs[..1], deadline).await.unwrap();
+        cluster.force_recovery(&logs[..1]).await.unwrap();
         logs[1..].iter().for_each(|log| cluster.boot(log));
         sleep(seconds(20)).await;
     }
@@ -423,8 +422,7 @@ async fn a_replica_that_loses_its_peers_while_it_hands_over_can_be_chosen_by_ano
     story.force_recovery().await;
     cluster.with_role(Role::Shard)[1..].iter().for_each(|peer| cluster.retire(peer));
     sleep(seconds(20)).await;
-    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
-    tidemark_log::force_recovery(&env, &cluster.operator, logs, deadline).await.unwrap();
+    cluster.force_recovery(logs).await.unwrap();
     sleep(seconds(30)).await;
     assert!(cluster.is_ready(witness));
 }

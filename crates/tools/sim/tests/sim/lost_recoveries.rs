@@ -11,7 +11,7 @@ use tidemark_check::Gateway;
 use tidemark_core::{Commit, Index, Revision, WholeThrough};
 use tidemark_sim::{Client, Cluster, Shape, within};
 use tidemark_wire::{Address, map::Role};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{
     beyond_the_copies::{force_recovery, open_past_down_shards},
@@ -83,11 +83,7 @@ impl Story {
         sleep(seconds(60)).await;
         others.iter().for_each(|log| self.cluster.kill(log));
         sleep(seconds(3)).await;
-        let env = self.cluster.bed.env("recovery:1");
-        let deadline = Instant::now() + seconds(20);
-        let whole =
-            tidemark_log::force_recovery(&env, &self.cluster.operator, &self.logs[1..2], deadline).await;
-        let whole = whole.unwrap().unwrap();
+        let whole = self.cluster.force_recovery(&self.logs[1..2]).await.unwrap().unwrap();
         open_past_down_shards(&self.cluster, &self.client).await;
         sleep(seconds(15)).await;
         whole

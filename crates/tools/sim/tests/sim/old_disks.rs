@@ -144,8 +144,7 @@ async fn a_recovery_after_old_disks_names_the_time_at_which_the_loss_began() {
 
         logs[1..].iter().for_each(|log| cluster.kill(log));
         sleep(seconds(3)).await;
-        let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
-        let whole = tidemark_log::force_recovery(&env, &cluster.operator, &logs[..1], deadline).await;
+        let whole = cluster.force_recovery(&logs[..1]).await;
         let whole = whole.unwrap().unwrap();
         for time in [whole.seals, whole.writes] {
             assert!((began.minus_millis(1000)..=began).contains(&time), "{time} is not just before {began}");

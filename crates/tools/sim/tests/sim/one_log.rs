@@ -36,8 +36,7 @@ async fn until_voters(cluster: &Cluster, wanted: impl Fn(&[Address]) -> bool) {
 }
 
 async fn force_recovery(cluster: &Cluster, node: &Address) -> Result<(), AdminError> {
-    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
-    tidemark_map::force_recovery(&env, &cluster.operator, std::slice::from_ref(node), deadline).await
+    cluster.force_recovery(std::slice::from_ref(node)).await.map(drop)
 }
 
 /// Seals filings one by one around `fault`. All those that were acknowledged must then be sealed.
@@ -237,7 +236,7 @@ async fn a_gateway_that_missed_a_recovery_waits_for_adoption_until_the_lost_log_
             match remedy {
                 "forget" => cluster.administer(log, NodeAction::Forget).await.unwrap(),
                 "replace" => return_with(&cluster, log, &DiskImage::default()),
-                _ => drop(tidemark_map::adopt(&cluster.operator, &logs, Instant::now() + seconds(20)).await),
+                _ => drop(cluster.adopt(&logs).await),
             }
         }
         for number in 0..2 {
@@ -500,7 +499,7 @@ async fn a_new_gateway_follows_a_restarted_sole_voter_on_the_word_of_a_shard_or_
         if has_shard {
             cluster.boot(&cluster.with_role(Role::Shard)[0]);
         } else {
-            tidemark_map::adopt(&cluster.operator, &logs, Instant::now() + seconds(20)).await.unwrap();
+            cluster.adopt(&logs).await.unwrap();
         }
         within(seconds(5), async || delete(&client, 0).await).await.unwrap();
     }

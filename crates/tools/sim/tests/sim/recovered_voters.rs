@@ -7,7 +7,7 @@ use tidemark_core::Index;
 use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{beyond_the_copies::force_recovery, support::*};
 
@@ -51,8 +51,7 @@ async fn assert_works_without_filing_0(client: &Client) {
 }
 
 async fn try_recovery(cluster: &Cluster, named: &[Address]) -> Result<(), String> {
-    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
-    tidemark_map::force_recovery(&env, &cluster.operator, named, deadline).await.map_err(|it| it.to_string())
+    cluster.force_recovery(named).await.map(drop).map_err(|it| it.to_string())
 }
 
 #[tokio::test(start_paused = true)]
@@ -112,7 +111,7 @@ async fn a_node_that_was_away_follows_the_former_voters_only_once_it_is_adopted(
     cluster.boot(&away);
     sleep(seconds(40)).await;
     assert!(!cluster.is_ready(&away));
-    let adopted = tidemark_map::adopt(&cluster.operator, &logs[..3], Instant::now() + seconds(20)).await;
+    let adopted = cluster.adopt(&logs[..3]).await;
     assert_eq!(adopted.unwrap(), [away].into());
     cluster.until_healthy(seconds(30)).await.unwrap();
     assert_works_without_filing_0(&client).await;

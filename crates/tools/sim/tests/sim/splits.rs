@@ -135,13 +135,7 @@ impl Story {
     }
 
     async fn force(&self, survivor: &Address) {
-        let cluster = &self.cluster;
-        let env = cluster.bed.env("recoverer:1");
-        let survivors = std::slice::from_ref(survivor);
-        let force = async || {
-            tidemark_log::force_recovery(&env, &cluster.operator, survivors, Instant::now() + seconds(60))
-                .await
-        };
+        let force = async || self.cluster.force_recovery(std::slice::from_ref(survivor)).await;
         within(seconds(60), force).await.unwrap();
     }
 }

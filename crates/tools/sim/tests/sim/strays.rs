@@ -49,11 +49,7 @@ impl Story {
     }
 
     async fn run_command(&self, voter: usize) -> WholeThrough {
-        let env = self.cluster.bed.env("recovery:1");
-        let deadline = Instant::now() + seconds(20);
-        let voters = &self.logs[voter..=voter];
-        let whole = tidemark_log::force_recovery(&env, &self.cluster.operator, voters, deadline).await;
-        whole.unwrap().unwrap()
+        self.cluster.force_recovery(&self.logs[voter..=voter]).await.unwrap().unwrap()
     }
 
     /// Runs the command, and opens the cluster.
@@ -99,9 +95,7 @@ impl Story {
     }
 
     async fn adopt(&self, voter: usize) -> Vec<Address> {
-        let deadline = Instant::now() + seconds(20);
-        let adopted = tidemark_map::adopt(&self.cluster.operator, &self.logs[voter..=voter], deadline).await;
-        Vec::from_iter(adopted.unwrap())
+        Vec::from_iter(self.cluster.adopt(&self.logs[voter..=voter]).await.unwrap())
     }
 
     async fn put(&self, number: u64) {
@@ -341,9 +335,7 @@ async fn a_running_gateway_follows_a_third_recovery_that_was_forced_before_it_ca
     story.cluster.bed.network.heal();
     for _ in 0..2 {
         sleep(seconds(12)).await;
-        tidemark_map::adopt(&story.cluster.operator, &story.logs[2..], Instant::now() + seconds(20))
-            .await
-            .unwrap();
+        story.cluster.adopt(&story.logs[2..]).await.unwrap();
     }
     assert!(story.gateway_works_after_a_while().await, "the gateway needed a restart");
 }

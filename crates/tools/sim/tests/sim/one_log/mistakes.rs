@@ -88,7 +88,7 @@ async fn voters_that_outlived_the_recovery_join_it_once_they_are_adopted() {
     cluster.bed.network.heal();
     logs[1..].iter().for_each(|voter| cluster.boot(voter));
     sleep(seconds(20)).await;
-    let adopted = tidemark_map::adopt(&cluster.operator, &logs[..1], Instant::now() + seconds(20)).await;
+    let adopted = cluster.adopt(&logs[..1]).await;
     assert!(logs[1..].iter().all(|voter| adopted.as_ref().unwrap().contains(voter)));
     until_voters(&cluster, |voters| voters.len() == 3).await;
     sleep(seconds(10)).await;
