@@ -11,7 +11,7 @@ use std::{
 };
 
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem, path::Path, prefix::PrefixStore,
+    ObjectStore, ObjectStoreExt, PutMode, PutPayload, local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_env::state_file::{self, StateFileError};
@@ -80,16 +80,29 @@ impl Archive {
     }
 
     /// Precedes the writes of a new backup.
-    pub(crate) async fn begin_backup(&mut self, id: &str) -> Result<()> {
+    pub(crate) fn begin_backup(&mut self, id: &str) -> Result<()> {
         self.folder = self.folder_of(id, id);
-        let Some(Folder { home, .. }) = &self.folder else {
-            // A store without conditional writes fails here, and not after the whole copy.
-            // Making a file and replacing it have different conditions.
-            let name = format!("{id}/begun");
-            self.replace(&name, &()).await?;
-            return self.replace(&name, &()).await;
-        };
+        let Some(Folder { home, .. }) = &self.folder else { return Ok(()) };
         folder::make_subfolder(home).map_err(|error| Error::Folder(home.display().to_string(), error))
+    }
+
+    /// Fails unless the store carries out the conditional writes that should succeed, and refuses those that should not.
+    /// Some stores answer 200 whatever a condition says. `name` must be unused.
+    pub(crate) async fn prove_conditions(&self, name: &str) -> Result<()> {
+        if self.is_folder() {
+            return Ok(());
+        }
+        let path = name.into();
+        self.replace(name, &"first").await?;
+        let version = async || within(REQUEST_TIME, s3::mode_to_replace(&*self.store, &path)).await;
+        let outdated = self.patiently(version).await?;
+        self.replace(name, &"second").await?;
+        for (mode, condition) in [(outdated, "If-Match"), (PutMode::Create, "If-None-Match")] {
+            if self.write_if(mode, name, &"late").await? || self.read::<String>(name).await? != "second" {
+                return Err(Error::IgnoresCondition(condition));
+            }
+        }
+        Ok(())
     }
 
     /// Precedes the writes to a backup that has its manifest.
@@ -129,6 +142,23 @@ impl Archive {
         let time = transfer_time(2 * bytes.content_length() as u64);
         self.patiently(async || within(time, put()).await).await?;
         Ok(())
+    }
+
+    /// As [`Self::write`], but on S3 it leaves a file that exists, however late the request lands.
+    pub(crate) async fn write_once<T: Serialize>(&self, name: &str, value: &T) -> Result<()> {
+        match self.is_folder() {
+            true => self.write(name, value).await,
+            false => self.write_if(PutMode::Create, name, value).await.map(drop),
+        }
+    }
+
+    /// Returns false if the store says that the condition does not hold.
+    async fn write_if<T: Serialize>(&self, mode: PutMode, name: &str, value: &T) -> Result<bool> {
+        let path = name.into();
+        let bytes = PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value)));
+        let put = || s3::put_if(&*self.store, &path, &bytes, mode.clone());
+        let time = transfer_time(bytes.content_length() as u64);
+        Ok(self.patiently(async || within(time, put()).await).await?)
     }
 
     /// Waits for a folder that is away.

@@ -263,7 +263,12 @@ impl Backup {
 
     /// Makes the backup whole.
     pub(crate) async fn save_manifest(&mut self) -> Result<()> {
-        self.archive.write(MANIFEST, &self.manifest).await?;
+        self.archive.write_once(MANIFEST, &self.manifest).await?;
+        // The one that was there may be this run's own, if the store's first answer was lost.
+        let saved = Self::manifest(&self.archive).await?;
+        if saved.ok_or_else(|| Error::NoManifest(self.archive.to_string()))?.id != self.manifest.id {
+            return Err(Error::AlreadyExists(self.archive.to_string()));
+        }
         self.archive.continue_backup(&self.manifest.id);
         Ok(())
     }

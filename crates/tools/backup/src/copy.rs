@@ -35,7 +35,8 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
         progress.inc_length(cluster.wait_for(slots.start, |_| None).await?.documents.values().sum());
     }
     let id = cluster.unique_name();
-    archive.begin_backup(&id).await?;
+    archive.begin_backup(&id)?;
+    archive.prove_conditions(&format!("{id}/begun")).await?;
     // A writer may be removed between the commits to copy and any later look.
     let earlier_writers = cluster.writers().await?;
     let (asked, was_closed) = (cluster.env.now(), cluster.may_lack_seals().await?);
@@ -76,7 +77,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     backup.copy_orders(cluster).await?;
     backup.seals.is_of_closed_cluster = was_closed || cluster.may_lack_seals().await?;
     backup.save_seals().await?;
-    // Another run may have finished here meanwhile, and be followed. Not every store has conditional writes.
+    // Another run may have finished here meanwhile, and be followed.
     check_unused(&backup.archive).await?;
     backup.save_manifest().await?;
     Ok(backup)

@@ -29,6 +29,11 @@ pub enum Error {
     Setting { advice: &'static str, cause: object_store::Error },
     #[error("the backup's store failed: {0}")]
     Store(object_store::Error),
+    #[error(
+        "a backup needs conditional writes, or a late write could take seals out of it, and this store ignores {0}; use \
+         a folder or another store"
+    )]
+    IgnoresCondition(&'static str),
     #[error("{0} holds no whole backup: it has no manifest, which is written last")]
     NoManifest(String),
     #[error("{0} already holds a backup; choose another place")]

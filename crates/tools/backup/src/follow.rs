@@ -86,6 +86,11 @@ impl<'a> Follower<'a> {
         if backup.manifest.cluster != cluster.id {
             return Err(Error::OtherCluster);
         }
+        // The backup may have been copied to another store.
+        backup
+            .archive
+            .prove_conditions(&format!("{}/tried/{}", backup.manifest.id, cluster.unique_name()))
+            .await?;
         // A backup of format 1 has none.
         backup.seals.receipt_keys = cluster.receipt_keys(&[]).await?;
         let mut follower = Self {

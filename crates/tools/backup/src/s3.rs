@@ -84,17 +84,38 @@ fn configured(variables: impl Iterator<Item = (String, String)>) -> Result<Amazo
 /// Replaces a file, unless it changes in the meantime. S3 may carry out a request long after it was given up, and a
 /// plain write would then undo later ones.
 pub async fn replace(store: &dyn ObjectStore, path: &Path, bytes: &PutPayload) -> object_store::Result<()> {
-    let mode = match store.get(path).await {
-        Err(object_store::Error::NotFound { .. }) => PutMode::Create,
-        found => {
-            let found = found?;
-            let e_tag = found.meta.e_tag.clone();
-            // Read to its end, the connection serves the next request.
-            found.bytes().await?;
-            PutMode::Update(UpdateVersion { e_tag, version: None })
-        }
-    };
+    let mode = mode_to_replace(store, path).await?;
     store.put_opts(path, bytes.clone(), mode.into()).await.map(drop)
+}
+
+/// The condition that a file is still as it is now.
+pub async fn mode_to_replace(store: &dyn ObjectStore, path: &Path) -> object_store::Result<PutMode> {
+    let found = match store.get(path).await {
+        Err(object_store::Error::NotFound { .. }) => return Ok(PutMode::Create),
+        found => found?,
+    };
+    let e_tag = found.meta.e_tag.clone();
+    // Read to its end, the connection serves the next request.
+    found.bytes().await?;
+    Ok(PutMode::Update(UpdateVersion { e_tag, version: None }))
+}
+
+/// Returns false if the store says that the condition does not hold.
+pub async fn put_if(
+    store: &dyn ObjectStore,
+    path: &Path,
+    bytes: &PutPayload,
+    mode: PutMode,
+) -> object_store::Result<bool> {
+    match store.put_opts(path, bytes.clone(), mode.into()).await {
+        Ok(_) => Ok(true),
+        // The client reports a passing conflict with another request as a file that exists.
+        Err(error) if code(&error) == Some("ConditionalRequestConflict") => Err(error),
+        Err(object_store::Error::Precondition { .. } | object_store::Error::AlreadyExists { .. }) => {
+            Ok(false)
+        }
+        Err(error) => Err(error),
+    }
 }
 
 pub fn is_not_implemented(error: &object_store::Error) -> bool {

@@ -25,6 +25,8 @@ pub struct State {
     pub fault: Option<(StatusCode, &'static str)>,
     /// Refuses conditional writes, as some stores do.
     pub lacks_conditions: bool,
+    /// Carries out a write whatever this header says, as other stores do.
+    pub ignores: Option<&'static str>,
     /// Makes the manifest appear only after the next read of it.
     pub hides_manifest: bool,
     gate: Option<Gate>,
@@ -77,7 +79,9 @@ impl State {
             return Err(StatusCode::NOT_IMPLEMENTED);
         }
         let has_changed = request.if_match.as_ref().is_some_and(|wanted| *wanted != self.etag(path));
-        if has_changed || (request.if_absent && self.objects.contains_key(path)) {
+        let exists = request.if_absent && self.objects.contains_key(path);
+        let fails = |(header, is_false)| is_false && self.ignores != Some(header);
+        if [("If-Match", has_changed), ("If-None-Match", exists)].into_iter().any(fails) {
             return Err(StatusCode::PRECONDITION_FAILED);
         }
         self.objects.insert(path.into(), request.body.clone());

@@ -64,6 +64,32 @@ async fn a_store_with_no_conditional_writes_is_refused_and_its_backups_can_still
 }
 
 #[tokio::test]
+async fn a_store_that_ignores_either_condition_takes_no_backup_and_no_follower() {
+    let (bucket, empty) = tokio::join!(Bucket::start(), Bucket::start());
+    let source = backed_up(&bucket.place).await;
+    for header in ["If-Match", "If-None-Match"] {
+        for (bucket, command) in [(&bucket, "backup follow --once"), (&empty, "backup create")] {
+            bucket.state().ignores = Some(header);
+            bucket.state().writes.clear();
+            refused(bucket.place.run(command, Some(&source)).await, &format!("ignores {header}"));
+            assert!(bucket.state().writes.iter().all(|write| !write.path.ends_with("/seals")));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_manifest_that_lands_late_does_not_replace_a_later_backups() {
+    let (abandoned, bucket) = tokio::join!(Bucket::start(), Bucket::start());
+    let source = backed_up(&abandoned.place).await;
+    let late = abandoned.state().writes.pop().unwrap();
+    assert!(late.path.ends_with("/manifest"));
+    source.write("token", deletes([1], 1)).await;
+    bucket.place.run("backup create", Some(&source)).await.unwrap();
+    let _ = bucket.state().answer(&Method::PUT, late);
+    assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["2 deletes"]);
+}
+
+#[tokio::test]
 async fn a_refusal_from_s3_names_the_setting_to_check() {
     let bucket = Bucket::start().await;
     for (status, code, setting) in [
