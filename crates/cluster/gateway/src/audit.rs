@@ -14,7 +14,7 @@ use tidemark_core::{DocKey, Index, Revision, record::Delete};
 use tidemark_seals::{ExportedFact, Fact};
 
 use self::keeper::Announcement;
-pub use self::keeper::{EventNumber, KEEPING_TIME, Keeper, keep_with};
+pub use self::keeper::{EventNumber, KEEPING_TIME, Keeper, STOP, keep_with, stop};
 pub use self::witness::{HEAR_OF, witness};
 use crate::{error::unavailable, ingest::Unsaved};
 

@@ -4,7 +4,7 @@ use std::{
     fmt,
     sync::{
         OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -26,6 +26,19 @@ pub trait Keeper: Send + Sync {
 static KEEPER: OnceLock<Box<dyn Keeper>> = OnceLock::new();
 static LAST_EVENT: Mutex<EventNumber> = Mutex::new(EventNumber { run: 0, number: 0 });
 static LAST_KEPT: AtomicU64 = AtomicU64::new(0);
+
+/// Changed and read only while [`LAST_EVENT`] is locked.
+static HAS_STOPPED: AtomicBool = AtomicBool::new(false);
+
+pub const STOP: &str = "about to stop";
+
+/// Writes the run's last numbered event. Every later act is refused, so a log that has this event has all of them.
+pub fn stop() {
+    let mut event = LAST_EVENT.lock();
+    HAS_STOPPED.store(true, Relaxed);
+    event.number += 1;
+    tracing::info!(target: "audit", %event, subject = %"this gateway", "{STOP}");
+}
 
 /// The last event that is surely in the process's log, if that has a keeper.
 pub(super) fn last_kept() -> Option<EventNumber> {
@@ -71,6 +84,9 @@ impl Announcement {
             for (action, subject) in events {
                 // Events are written in the order of their numbers, so a kill leaves no gap.
                 let mut event = LAST_EVENT.lock();
+                if HAS_STOPPED.load(Relaxed) {
+                    return;
+                }
                 event.number += 1;
                 last_number = event.number;
                 tracing::info!(target: "audit", %event, %subject, "{}{action}", super::ABOUT_TO);
@@ -86,7 +102,7 @@ impl Announcement {
 
     pub async fn is_kept(&mut self) -> bool {
         let Some(kept) = self.kept.take() else { return true };
-        let is_kept = timeout(KEEPING_TIME, kept).await == Ok(Ok(()));
+        let is_kept = self.is_written && timeout(KEEPING_TIME, kept).await == Ok(Ok(()));
         if is_kept {
             LAST_KEPT.fetch_max(self.last_number, Relaxed);
         }

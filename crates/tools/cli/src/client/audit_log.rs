@@ -4,6 +4,7 @@
 //! change that is named counts, unless each attempt at it is known not to have been saved. The exception is the delete of a
 //! rule or a sweep, which a correction may have turned away. Unless it is known to be saved, it becomes a doubt.
 
+mod ends;
 mod event;
 mod gaps;
 mod rules;
@@ -19,18 +20,19 @@ use anyhow::{Context, Result, ensure};
 use tidemark_client::api::{Seal, SealRule, Status};
 use tidemark_core::{Cause, Digest, DocKey, Doubt, Index, Revision, Sealing, Timestamp, record::Delete};
 use tidemark_gateway::audit::{
-    ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, HEAR_OF, IF_UNCHANGED, KEEP_ORDER, NOT_SAVED,
+    ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, HEAR_OF, IF_UNCHANGED, KEEP_ORDER, NOT_SAVED, STOP,
 };
 use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
 use tidemark_wire::log::StandIn;
 
 use self::{
+    ends::Ends,
     event::{Event, has_json_subject, own_part, time_of},
     gaps::Gaps,
     rules::{ADD_RULE, LIFT_RULE, LoggedRules},
 };
 use super::seal_file::Entry;
-use crate::cluster::log_file::{CONTINUE_FILE, LEAVE_FILE};
+use crate::cluster::log_file::{self, CONTINUE_FILE, LEAVE_FILE, WRITE_FILE};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
@@ -64,15 +66,22 @@ struct Changes {
     ids: BTreeMap<DocKey, String>,
     rules: LoggedRules,
     gaps: Gaps,
+    ends: Ends,
 }
 
 /// What the logs leave open.
-pub struct Doubts {
+pub struct Unknowns {
     rules: LoggedRules,
     gaps: Gaps,
+    ends: Ends,
 }
 
-impl Doubts {
+impl Unknowns {
+    /// The operator says that no log was copied before its gateway had ended.
+    pub fn take_logs_as_whole(&mut self) {
+        self.ends = Ends::default();
+    }
+
     pub fn has_unknown_lift(&self, rule: &SealRule) -> bool {
         rule.id.parse().is_ok_and(|id| self.rules.has_unknown_lift(id))
     }
@@ -90,7 +99,16 @@ impl Doubts {
                 + if gaps.len() > NAMED_GAPS { "\nand in further gaps" } else { "" },
             of_rules.err().map(|error| format!("\nBesides, {error}")).unwrap_or_default()
         );
-        of_rules
+        of_rules?;
+        let open = self.ends.open();
+        ensure!(
+            open.is_empty(),
+            "all was imported, but these logs don't end with their gateway's stop, so they may have been copied before \
+             its last seals:\n{}\nGive the files that the gateways write, or copy them after those have stopped. If they \
+             were copied after a gateway was killed or lost, add --logs-are-whole",
+            open.join("\n")
+        );
+        Ok(())
     }
 }
 
@@ -104,8 +122,16 @@ pub fn whole_through(status: &Status) -> Option<Timestamp> {
 impl Changes {
     /// Returns `None` if the event is about a seal, but is not whole.
     fn note(&mut self, Event { message, number, subject, outcome }: Event, line: &str) -> Option<()> {
+        let time = time_of(line);
         if let Some(number) = number {
-            self.gaps.note(EventNumber::parse(&number)?, time_of(line));
+            let number = EventNumber::parse(&number)?;
+            self.gaps.note(number, time);
+            self.ends.note_event(Some(number.run), time);
+            if message == STOP {
+                self.ends.note_stop(number.run);
+            }
+        } else if message.starts_with(ABOUT_TO) {
+            self.ends.note_event(None, time);
         }
         let changes = match message.trim_start_matches(ABOUT_TO) {
             DELETE => deletes(&subject, &mut self.ids)?,
@@ -133,7 +159,9 @@ impl Changes {
                 }
                 Vec::new()
             }
+            WRITE_FILE => return self.ends.note_writer(&subject, time),
             LEAVE_FILE => {
+                self.ends.note_leaving();
                 self.gaps.left.insert(subject);
                 Vec::new()
             }
@@ -157,7 +185,18 @@ impl Changes {
         Some(())
     }
 
-    /// Returns whether the log had any audit event.
+    /// Returns whether the log had any audit event. A node compresses its full files.
+    fn read_file(&mut self, path: &Path) -> Result<bool> {
+        let file = File::open(path)?;
+        self.ends.begin_file(path.display().to_string(), log_file::identity(&file));
+        let has_events = match path.extension().is_some_and(|extension| extension == "zst") {
+            true => self.read(BufReader::new(zstd::Decoder::new(file)?)),
+            false => self.read(BufReader::new(file)),
+        };
+        self.ends.end_file();
+        has_events
+    }
+
     fn read(&mut self, log: impl BufRead) -> Result<bool> {
         let mut has_events = false;
         let mut lines = log.split(b'\n').peekable();
@@ -186,8 +225,8 @@ impl Changes {
     /// A rule whose lift has no known outcome is neither made nor lifted. Repeating the lift could unseal a docket, and
     /// repeating the rule could veil filings that were public. Its sweep binds the earlier receipts and backups either way,
     /// so its end is kept, under an id that ends no order.
-    fn finish(self) -> (impl Iterator<Item = Result<Entry>>, Doubts) {
-        let Self { mut all, mut rules, mut ids, gaps, .. } = self;
+    fn finish(self) -> (impl Iterator<Item = Result<Entry>>, Unknowns) {
+        let Self { mut all, mut rules, mut ids, gaps, ends, .. } = self;
         all.retain(|_, attempts| attempts.may_be_saved || attempts.open > 0);
         let mut lifts = BTreeMap::<OrderId, bool>::new();
         for (change, attempts) in &all {
@@ -230,7 +269,7 @@ impl Changes {
         });
         (
             entries.chain(rules.of_earlier_releases().into_iter().map(Entry::Rule).map(Ok)),
-            Doubts { rules, gaps },
+            Unknowns { rules, gaps, ends },
         )
     }
 }
@@ -283,22 +322,12 @@ fn deletes(subject: &str, ids: &mut BTreeMap<DocKey, String>) -> Option<Vec<Chan
     Some(deletes)
 }
 
-/// A node compresses its full log files.
-fn open(path: &Path) -> Result<Box<dyn BufRead>> {
-    let file = File::open(path)?;
-    Ok(match path.extension().is_some_and(|extension| extension == "zst") {
-        true => Box::new(BufReader::new(zstd::Decoder::new(file)?)),
-        false => Box::new(BufReader::new(file)),
-    })
-}
-
 /// Reads all the logs before it returns any entry.
-pub fn read(paths: &[PathBuf]) -> Result<(impl Iterator<Item = Result<Entry>>, Doubts)> {
+pub fn read(paths: &[PathBuf]) -> Result<(impl Iterator<Item = Result<Entry>>, Unknowns)> {
     let mut changes = Changes::default();
     let mut has_events = false;
     for path in paths {
-        let mut read = || changes.read(open(path)?);
-        let has_own = read().with_context(|| format!("cannot read {}", path.display()))?;
+        let has_own = changes.read_file(path).with_context(|| format!("cannot read {}", path.display()))?;
         if !has_own {
             eprintln!("Warning: {} has no audit event.", path.display());
         }
@@ -390,7 +419,8 @@ mod tests {
         ] {
             let mut changes = Changes::default();
             changes.read(lines.join("\n").as_bytes()).unwrap();
-            let (entries, rules) = changes.finish();
+            let (entries, mut rules) = changes.finish();
+            rules.take_logs_as_whole();
             assert_eq!((entries.count(), rules.check(&[], None).is_err()), (made, is_in_doubt), "{lines:?}");
         }
     }
@@ -404,7 +434,7 @@ mod tests {
             let is_whole = |line: &str, seals_through: &str| {
                 let mut changes = Changes::default();
                 changes.read(line.as_bytes()).unwrap();
-                changes.finish().1.check(&[], seals_through.parse().ok()).is_ok()
+                changes.finish().1.gaps.named(seals_through.parse().ok()).is_empty()
             };
             assert!(!is_whole(line, "2027-01-08T09:00:00Z"));
             assert!(is_whole(line, "2027-01-08T11:00:00Z") && is_whole(line, ""));
@@ -422,7 +452,7 @@ mod tests {
             let lines = Vec::from_iter(events.iter().map(|it| event(it.to_string())).chain([heard]));
             let mut changes = Changes::default();
             changes.read(lines.join("\n").as_bytes()).unwrap();
-            changes.finish().1.check(&[], format!("2027-01-08T{seals_through}Z").parse().ok()).is_ok()
+            changes.finish().1.gaps.named(format!("2027-01-08T{seals_through}Z").parse().ok()).is_empty()
         };
         for seals_through in ["", "09:00:00"] {
             assert!(!is_whole(&["a-1"], "10:30:00", seals_through));
@@ -430,6 +460,34 @@ mod tests {
             assert!(is_whole(&["a-1", "b-1", "b-2"], "10:30:00", seals_through));
         }
         assert!(is_whole(&["a-1"], "08:00:00", "09:00:00"));
+    }
+
+    #[test]
+    fn a_run_is_whole_only_if_it_stops_or_is_followed_or_its_last_file_is_no_copy() {
+        let delete = |run| format!(r#"about to delete event={run}-1 subject=keyword: "a"@3"#);
+        let begin = |run, file, address| format!("{WRITE_FILE} subject={run} {file} {address}");
+        let stop = |run| format!("{STOP} event={run}-2 subject=this gateway");
+        let leave = format!("{LEAVE_FILE} subject=joint");
+        let unnumbered = r#"about to delete subject=keyword: "a"@3"#.to_owned();
+        for (story, events, open) in [
+            ("a copy", vec![begin(1, "other", "gw"), delete(1)], 1),
+            ("a copy from before any change", vec![begin(1, "other", "gw")], 1),
+            ("the file itself", vec![begin(1, "this", "gw"), delete(1)], 0),
+            ("one that was left", vec![begin(1, "this", "gw"), delete(1), leave], 1),
+            ("a stop", vec![begin(1, "-", "gw"), delete(1), stop(1)], 0),
+            ("a restart", vec![begin(1, "-", "gw"), delete(1), begin(2, "-", "gw"), stop(2)], 0),
+            ("another gateway", vec![begin(1, "-", "gw"), delete(1), begin(2, "-", "gw2"), stop(2)], 1),
+            ("0.5.0", vec![delete(1)], 1),
+            ("0.4.0", vec![unnumbered.clone()], 1),
+            ("an upgrade", vec![unnumbered, delete(1), begin(2, "this", "gw")], 0),
+        ] {
+            let log = String::from_iter(events.iter().map(|it| format!(" INFO audit: {it}\n")));
+            let mut changes = Changes::default();
+            changes.ends.begin_file("log".into(), Some("this".into()));
+            changes.read(log.as_bytes()).unwrap();
+            changes.ends.end_file();
+            assert_eq!(changes.ends.open().len(), open, "{story}");
+        }
     }
 
     #[test]

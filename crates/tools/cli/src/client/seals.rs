@@ -47,6 +47,9 @@ pub enum Command {
         /// Take them from these gateways' logs, to make again what a restore or a forced recovery has lost
         #[arg(long, value_name = "LOG", num_args = 1.., conflicts_with = "file")]
         audit_log: Vec<PathBuf>,
+        /// Your word that no log was copied before its gateway had ended, where one ends without a stop event
+        #[arg(long, requires = "audit_log", conflicts_with = "file")]
+        logs_are_whole: bool,
     },
 }
 
@@ -83,12 +86,15 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             let totals = export(&client, seal_file::Writer::create(&file)?).await;
             format.print(&totals.context("nothing was exported")?, |totals| format!("Exported {totals}"))
         }
-        Command::Import { file, audit_log } => {
+        Command::Import { file, audit_log, logs_are_whole } => {
             let mut doubts = None;
             let report = match &file {
                 Some(file) => import(&client, seal_file::read(file).context("nothing was imported")?).await,
                 None => {
-                    let (entries, found) = audit_log::read(&audit_log).context("nothing was imported")?;
+                    let (entries, mut found) = audit_log::read(&audit_log).context("nothing was imported")?;
+                    if logs_are_whole {
+                        found.take_logs_as_whole();
+                    }
                     doubts = Some(found);
                     import(&client, entries).await
                 }

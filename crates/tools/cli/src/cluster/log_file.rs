@@ -4,7 +4,8 @@
 //! `gateway-1.*log*` lists them in order. None is ever removed, since they have the only record of who sealed what.
 //! If someone else moves the live file away, the next line begins a new one.
 //!
-//! A gateway ends each file with an event that the next one's first repeats, so a reader can tell that a log goes on.
+//! A gateway ends each file with an event that the next one's first repeats, so a reader can tell that a log goes on. It also
+//! names each file that it writes by its [`identity`], so a reader can tell that file from a copy, which may have been made early.
 
 use std::{
     fs::{self, File},
@@ -15,6 +16,7 @@ use std::{
         unix::fs::MetadataExt,
     },
     path::{Path, PathBuf},
+    sync::Arc,
     thread::{self, JoinHandle},
     time::SystemTime,
 };
@@ -23,6 +25,7 @@ use rustix::{
     fs::{FallocateFlags, fallocate},
     io::Errno,
 };
+use tidemark_core::short_hash;
 
 use super::log_keeper;
 
@@ -34,6 +37,30 @@ const RESERVE_BYTES: u64 = 8 << 20;
 
 pub const LEAVE_FILE: &str = "go on in another file";
 pub const CONTINUE_FILE: &str = "go on from another file";
+/// Its subject is a [`Gateway::in_file`].
+pub const WRITE_FILE: &str = "write this log";
+
+/// One start of a gateway, as the writer of a log.
+pub struct Gateway {
+    pub run: u64,
+    pub address: String,
+    pub format: Format,
+}
+
+impl Gateway {
+    /// Its run, the identity of its log or a dash, and its address.
+    pub fn in_file(&self, log: impl AsFd) -> String {
+        format!("{:x} {} {}", self.run, identity(log).as_deref().unwrap_or("-"), self.address)
+    }
+}
+
+/// Differs for any copy of the file. A copy of its whole disk keeps the file's numbers, so it has the machine's boot too.
+pub fn identity(log: impl AsFd) -> Option<String> {
+    let file =
+        File::from(log.as_fd().try_clone_to_owned().ok()?).metadata().ok().filter(|it| it.is_file())?;
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{:016x}", short_hash(&(boot, file.dev(), file.ino(), file.created().ok()))))
+}
 
 #[derive(Clone, Copy)]
 pub enum Format {
@@ -47,7 +74,7 @@ impl Format {
         match self {
             Self::Text => format!("{time}  INFO audit: {message} subject={subject}\n"),
             Self::Json => {
-                let fields = format!(r#"{{"message":"{message}","subject":"{subject}"}}"#);
+                let fields = format!(r#"{{"message":"{message}","subject":{}}}"#, serde_json::json!(subject));
                 format!(r#"{{"timestamp":"{time}","level":"INFO","fields":{fields},"target":"audit"}}"#)
                     + "\n"
             }
@@ -65,8 +92,8 @@ pub struct LogFile {
     /// Is given each new file.
     on_open: fn(&File) -> io::Result<()>,
     compressing: Option<JoinHandle<()>>,
-    /// That of the events which join its files, if it has any.
-    joints: Option<Format>,
+    /// Only a gateway's files are joined by events.
+    gateway: Option<Arc<Gateway>>,
 }
 
 /// Sends panics and the program's last error to the file too.
@@ -143,14 +170,14 @@ impl LogFile {
             is_within_a_line: false,
             on_open,
             compressing: None,
-            joints: None,
+            gateway: None,
         };
         log.start_compressing();
         Ok(log)
     }
 
-    pub fn with_joints(self, joints: Option<Format>) -> Self {
-        Self { joints, ..self }
+    pub fn of(self, gateway: Option<Arc<Gateway>>) -> Self {
+        Self { gateway, ..self }
     }
 
     fn rotate(&mut self) -> io::Result<()> {
@@ -178,10 +205,11 @@ impl LogFile {
             self.file.sync_data()?;
         }
         let (file, _) = open(&self.path)?;
-        if let Some(format) = self.joints.filter(|_| is_file) {
+        if let Some(gateway @ Gateway { format, .. }) = self.gateway.as_deref().filter(|_| is_file) {
             let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
             let joint = format!("{time}/{:08x}", rand::random::<u32>());
             (&file).write_all(format.event(&time, CONTINUE_FILE, &joint).as_bytes())?;
+            (&file).write_all(format.event(&time, WRITE_FILE, &gateway.in_file(&file)).as_bytes())?;
             log_keeper::sync(&file)?;
             self.file.write_all(format.event(&time, LEAVE_FILE, &joint).as_bytes())?;
             self.file.sync_data()?;

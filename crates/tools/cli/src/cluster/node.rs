@@ -125,23 +125,29 @@ struct GatewayArgs {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let gateway = matches!(args.role, Role::Gateway).then(|| {
+        let format = if args.log_json { log_file::Format::Json } else { log_file::Format::Text };
+        Arc::new(log_file::Gateway { run: rand::random(), address: args.address().to_string(), format })
+    });
     let log = match &args.log_file {
         None => LogQueue::start(io::stderr(), MAX_QUEUED_BYTES)?,
         Some(path) => {
             let file = LogFile::open(path.clone(), log_file::FULL_BYTES, log_file::replace_stderr);
             let file = file.with_context(|| format!("cannot write {}", path.display()))?;
-            let format = if args.log_json { log_file::Format::Json } else { log_file::Format::Text };
-            let joints = matches!(args.role, Role::Gateway).then_some(format);
-            LogQueue::start(file.with_joints(joints), MAX_QUEUED_BYTES)?
+            LogQueue::start(file.of(gateway.clone()), MAX_QUEUED_BYTES)?
         }
     };
     start_logging(log.clone(), args.log_json);
-    if matches!(args.role, Role::Gateway) {
+    if let Some(gateway) = &gateway {
+        tracing::info!(target: "audit", subject = %gateway.in_file(io::stderr()), "{}", log_file::WRITE_FILE);
         // Standard error follows the log into each new file.
         let keeper = LogKeeper::start(log.clone(), || log_keeper::sync(io::stderr()))?;
-        tidemark_gateway::audit::keep_with(keeper, rand::random());
+        tidemark_gateway::audit::keep_with(keeper, gateway.run);
     }
     let outcome = run_until_stopped(args).await;
+    if gateway.is_some() {
+        tidemark_gateway::audit::stop();
+    }
     log.finish(LOG_PATIENCE);
     outcome
 }
@@ -208,8 +214,12 @@ async fn load_models(gateway: &Gateway, membership: &MapClient, folders: ModelFo
 }
 
 impl Args {
+    fn address(&self) -> &Address {
+        self.advertise.as_ref().unwrap_or(&self.listen)
+    }
+
     fn identity(&self) -> Result<Identity> {
-        let address = self.advertise.as_ref().unwrap_or(&self.listen).clone();
+        let address = self.address().clone();
         ensure!(
             !address.ends_with(":0")
                 && !address.parse().is_ok_and(|socket: SocketAddr| socket.ip().is_unspecified()),

@@ -142,7 +142,7 @@ async fn a_rule_whose_lift_has_no_outcome_is_named_and_still_binds_the_earlier_r
     fs::write(desk.path().join("log"), String::from_iter(until_killed)).unwrap();
 
     on_backup(&["restore", "--accept-missing-seals"], &new).await;
-    let failure = desk.run(&new, "seals import --audit-log log").await.unwrap_err();
+    let failure = desk.run(&new, "seals import --logs-are-whole --audit-log log").await.unwrap_err();
     assert_says(&failure, &["NOT in force", r#"{"docket":["sealed"]}"#]);
     new.load(&[in_docket(0, 2, "open"), in_docket(2, 1, "sealed")]).await;
     crate::closure::open(&new).await;
@@ -154,7 +154,7 @@ async fn a_rule_whose_lift_has_no_outcome_is_named_and_still_binds_the_earlier_r
     desk.run(&new, &format!("seals settle {} --sealed", name(0))).await.unwrap();
     desk.run(&new, "seals caught-up").await.unwrap();
     desk.run(&new, "seal --where docket=sealed --forever").await.unwrap();
-    desk.run(&new, "seals import --audit-log log").await.unwrap();
+    desk.run(&new, "seals import --logs-are-whole --audit-log log").await.unwrap();
 }
 
 fn faketime() -> Option<PathBuf> {
@@ -177,7 +177,7 @@ async fn set_clock_back(cluster: &mut Cluster) -> Child {
 /// Steps 2 and 4 of the runbook "Opening a closed cluster".
 async fn repeat_all(log: &str, desk: &Desk, cluster: &Cluster) {
     std::fs::write(desk.path().join("gateways.log"), log).unwrap();
-    desk.run(cluster, "seals import --audit-log gateways.log").await.unwrap();
+    desk.run(cluster, "seals import --logs-are-whole --audit-log gateways.log").await.unwrap();
 }
 
 #[tokio::test]

@@ -74,7 +74,7 @@ async fn a_log_that_is_moved_away_goes_on_in_a_new_file_and_an_import_misses_no_
     let failure = desk.run(&new, "seals import --audit-log first third").await.unwrap_err();
     assert_says(&failure, &["all else was imported", "lack"]);
     assert_eq!(shown(&new).await, names([1, 3]));
-    desk.run(&new, "seals import --audit-log third first second first").await.unwrap();
+    desk.run(&new, "seals import --logs-are-whole --audit-log third first second first").await.unwrap();
     assert_eq!(shown(&new).await, names([3]));
 }
 
@@ -89,6 +89,36 @@ async fn an_import_that_lacks_a_gateways_last_file_fails() {
     let import = format!("seals import --audit-log {}", first.display());
     assert_says(&desk.run(&new, &import).await.unwrap_err(), &["all else was imported", "after the file"]);
     desk.run(&new, &format!("{import} {}", live.display())).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_copy_of_a_log_counts_as_whole_only_by_a_stop_or_the_operators_word() {
+    let (mut old, new) = tokio::join!(small_cluster(), small_cluster());
+    let (desk, live) = (Desk::new(), old.node("gateway-1").log_file.clone());
+    let import_copy = async |options: &str| {
+        fs::copy(&live, desk.path().join("copy")).unwrap();
+        desk.run(&new, &format!("seals import {options}--audit-log copy")).await
+    };
+    new.load(&ranked(0..3)).await;
+    old.write("keyword", deletes([0], 1)).await;
+    assert_says(
+        &import_copy("").await.unwrap_err(),
+        &["all was imported", "copy, after 2", "--logs-are-whole"],
+    );
+    assert_eq!(shown(&new).await, names([1, 2]));
+
+    old.node("gateway-1").kill().await;
+    import_copy("").await.unwrap_err();
+    import_copy("--logs-are-whole ").await.unwrap();
+    desk.run(&new, &format!("seals import --audit-log {}", live.display())).await.unwrap();
+
+    let mut gateway =
+        restart_gateway(&mut old, |it| _ = it.arg("--stop-with-stdin").stdin(Stdio::piped())).await;
+    old.write("keyword", deletes([1], 1)).await;
+    import_copy("").await.unwrap_err();
+    assert!(gateway.wait().await.unwrap().success(), "waiting closes its input");
+    import_copy("").await.unwrap();
+    assert_eq!(shown(&new).await, names([2]));
 }
 
 #[tokio::test]
