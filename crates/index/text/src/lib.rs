@@ -24,6 +24,6 @@ pub use query::{
     Authorities, Citing, Condition, Connector, FieldName, FieldQuery, Fielded, Manner, Pattern, Problem,
     Query, QueryError, Reach, Slot, Syntax, Term, TermId, Tester, citations_in,
 };
-pub use snippet::{Passage, Snippet, Snippets, snippet};
+pub use snippet::{Part, Passage, Snippet, Snippets, snippet};
 pub use statistics::Statistics;
 pub use words::{List, Mark, Marks, Unit, Word, Words, for_each_word, query_words, words};

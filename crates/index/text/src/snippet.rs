@@ -5,11 +5,15 @@
 mod elsewhere;
 mod endnotes;
 
+mod headings;
+mod parts;
 mod passages;
+mod reporters;
 mod star_pages;
 
 use std::ops::Range;
 
+pub use parts::Part;
 pub use passages::Passage;
 use serde::{Deserialize, Serialize};
 
@@ -84,19 +88,19 @@ struct Match {
 /// The passage of `text` with the most telling matches, or its beginning if there are none.
 /// It gives up as [`Condition::holds`] does.
 pub fn snippet<E>(query: &Query, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<Snippet, E> {
-    Snippets::new(query).of(text, stop)
+    Snippets::new(query).of(text, &[], stop)
 }
 
 /// Makes the snippets of one query's hits, working out only once what they share.
 pub struct Snippets<'q> {
     query: &'q Query,
     /// The telling parts, and then those that count only if none of these is found.
-    parts: [Vec<Part<'q>>; 2],
+    parts: [Vec<Sought<'q>>; 2],
     scan: Scan<'q>,
 }
 
 /// Something in a query that is worth marking.
-enum Part<'q> {
+enum Sought<'q> {
     Word(TermId),
     Pattern(&'q Pattern),
 }
@@ -111,8 +115,18 @@ impl<'q> Snippets<'q> {
         Self::new(self.query)
     }
 
-    /// As [`snippet`].
-    pub fn of<E>(&mut self, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<Snippet, E> {
+    /// The field whose values [`Self::of`] wants, if it wants any.
+    pub fn citation_field(&self) -> Option<&'q String> {
+        self.query.citation_field.as_ref()
+    }
+
+    /// As [`snippet`], for a filing that has these values in its field for citations.
+    pub fn of<E>(
+        &mut self,
+        text: &str,
+        citations: &[&str],
+        stop: &mut dyn FnMut() -> Result<(), E>,
+    ) -> Result<Snippet, E> {
         let Self { query, parts: [telling, common], scan } = self;
         scan.read(text);
         let (mut matches, weights) = unless_stopped(scan, stop, |places| {
@@ -123,7 +137,8 @@ impl<'q> Snippets<'q> {
         let best = window(query, &matches, &weights).map(|(_, span)| span);
         let Cut { mut snippet, words: shown, .. } = cut(text, scan, &matches, best, Extent::of(WORDS));
         if query.passages > 0 {
-            snippet.passages = Some(passages::best(query, text, scan, (&matches, &weights), stop)?);
+            snippet.passages =
+                Some(passages::best(query, (text, citations), scan, (&matches, &weights), stop)?);
         }
         if query.quotes_elsewhere && query.binds() {
             let sought = unless_stopped(scan, stop, |places| elsewhere::sought(telling, places))?;
@@ -214,7 +229,7 @@ fn cut(
     Cut { snippet, words: first..past_last, bytes: start..end }
 }
 
-fn parts_of(query: &Query) -> [Vec<Part<'_>>; 2] {
+fn parts_of(query: &Query) -> [Vec<Sought<'_>>; 2] {
     let mut patterns = Vec::new();
     // What is left of a term's repeats once the patterns have had theirs is its use as a plain word.
     let mut plain_uses: Vec<u32> = query.terms().iter().map(|term| term.repeats).collect();
@@ -239,24 +254,24 @@ fn parts_of(query: &Query) -> [Vec<Part<'_>>; 2] {
     let (common_patterns, patterns): (Vec<_>, Vec<_>) =
         distinct(&patterns).copied().partition(is_common_word);
     [(patterns, plain), (common_patterns, common)].map(|(patterns, words)| {
-        patterns.into_iter().map(Part::Pattern).chain(words.into_iter().map(Part::Word)).collect()
+        patterns.into_iter().map(Sought::Pattern).chain(words.into_iter().map(Sought::Word)).collect()
     })
 }
 
 /// The matches, and the weight of each part that has any.
-fn match_parts(query: &Query, parts: &[Part<'_>], places: &mut impl Places) -> (Vec<Match>, Vec<u32>) {
+fn match_parts(query: &Query, parts: &[Sought<'_>], places: &mut impl Places) -> (Vec<Match>, Vec<u32>) {
     let (mut matches, mut weights) = (Vec::new(), Vec::new());
     for part in parts {
         // With no corpus at hand, long words and those that this text uses little count as the telling ones.
         let mut letters = 0;
         let mut count = |term: TermId| letters += query.terms()[term].text.len().min(10) as u32;
         let spans = match *part {
-            Part::Word(term) if !places.has(term) => continue,
-            Part::Word(term) => {
+            Sought::Word(term) if !places.has(term) => continue,
+            Sought::Word(term) => {
                 count(term);
                 Spans::new(phrase_spans(&[term], places))
             }
-            Part::Pattern(pattern) => {
+            Sought::Pattern(pattern) => {
                 for_each_term(pattern, &mut count);
                 pattern.spans(places)
             }

@@ -209,10 +209,9 @@ proptest::proptest! {
 }
 
 #[test]
-#[should_panic(expected = "the caption is not read")]
 fn a_caption_may_cite_a_reporter_with_a_space_before_its_series() {
     let found = passages("laches", "12 So. 2d 559 (1943)\n\nThe writ is *560 granted. ~ Laches.", 1);
-    assert_eq!(found[0].page.as_deref().expect("the caption is not read"), "560");
+    assert_eq!(found[0].page.as_deref(), Some("560"));
 }
 
 #[test]

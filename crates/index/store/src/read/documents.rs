@@ -1,6 +1,7 @@
 //! Requests that name their documents.
 
 use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutVersion, View};
+use tidemark_fields::values_of;
 use tidemark_requests::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadError, ReadReply,
     Standing,
@@ -112,11 +113,14 @@ impl Store {
     ) -> Result<Snippet, Halt> {
         check(stop)?;
         let text = found.text();
+        let values = |field| values_of(found.segment.format.text.fields(found.row), [field]);
+        let [citations] = snippets.citation_field().map(values).unwrap_or_default();
+        let citations = Vec::from_iter(citations.iter().map(AsRef::as_ref));
         let Some(_room) = self.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)? else {
-            return Ok(snippets.of(&text, &mut || check(stop))?);
+            return Ok(snippets.of(&text, &citations, &mut || check(stop))?);
         };
         // Its working memory must go with the room, and not stay for the next hit.
-        Ok(snippets.fresh().of(&text, &mut || check(stop))?)
+        Ok(snippets.fresh().of(&text, &citations, &mut || check(stop))?)
     }
 
     pub fn get_document(&self, request: &GetDocument) -> Result<DocumentReply, ReadError> {

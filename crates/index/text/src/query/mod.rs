@@ -146,7 +146,7 @@ pub struct Query {
     groups: Vec<Pattern>,
     pub(crate) forms: Vec<plurals::Form>,
     pub(crate) passages: u8,
-
+    pub(crate) citation_field: Option<String>,
     pub(crate) quotes_elsewhere: bool,
 }
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::{Cut, Extent, MAX_MATCHES, Match, Part, Snippet, cut};
+use super::{Cut, Extent, MAX_MATCHES, Match, Snippet, Sought, cut};
 use crate::{Condition, Pattern, Places, Query, scan::Scan, spans::Span};
 
 const MOST_PASSAGES: usize = 2;
@@ -20,10 +20,10 @@ impl Query {
 }
 
 /// For each thing that a reader wants to see, such as each side of a connector, the places where it is part of a match.
-pub(super) fn sought(parts: &[Part<'_>], places: &mut impl Places) -> Vec<Vec<Span>> {
+pub(super) fn sought(parts: &[Sought<'_>], places: &mut impl Places) -> Vec<Vec<Span>> {
     let mut sought = Vec::new();
     for part in parts {
-        let Part::Pattern(pattern) = part else { continue };
+        let Sought::Pattern(pattern) = part else { continue };
         let room = MAX_MATCHES / parts.len();
         let matched = pattern.spans(places).earliest(room);
         add_sides(pattern, matched, places, &mut sought);

@@ -10,6 +10,8 @@ const MAX_LABEL_BYTES: usize = 6;
 pub(super) struct Endnotes {
     /// The offsets of the lines with which notes may begin, in order.
     starts: Vec<usize>,
+    /// Those of notes that are labelled or called, with no numbered lists among them.
+    labelled: Vec<usize>,
     /// The text labels or calls footnotes. Otherwise the starts are likely those of lists.
     pub are_sure: bool,
     /// The text calls footnotes, and nothing shows where they are.
@@ -22,6 +24,8 @@ impl Endnotes {
         // Lines that begin as a called note does. They count unless a heading shows where the notes are.
         let (mut answers, mut has_heading) = (Vec::new(), false);
         let mut called = HashSet::default();
+        // Lines that begin with a bare `1`, and whether a line that is only a number came before the last.
+        let (mut bare_firsts, mut has_number) = (Vec::new(), false);
         let (mut at, mut is_after_blank) = (0, false);
         for whole in text.split_inclusive('\n') {
             let line = whole.trim();
@@ -30,7 +34,7 @@ impl Endnotes {
             let is_heading = HEADINGS.iter().any(|heading| heading.eq_ignore_ascii_case(bare));
             has_heading |= is_heading;
             if is_heading
-                || label.is_some_and(|label| called.contains(label))
+                || label.is_some_and(|label| has_heading || called.contains(label))
                 || is_named_note(bare)
                 || lexis_labels(line)
                     .next()
@@ -44,6 +48,10 @@ impl Endnotes {
             } else if label.is_some() || may_be_first_note(line) {
                 possible.push(at);
             }
+            if line == "1" || (is_after_blank && (bare_label(line) == Some("1") || line == "*")) {
+                bare_firsts.push((at, has_number));
+            }
+            has_number |= line.parse::<u16>().is_ok();
             let calls = line.match_indices('[').filter(|&(bracket, _)| bracket > 0);
             called.extend(calls.filter_map(|(bracket, _)| bracketed_label(&line[bracket..])));
             called.extend(lexis_labels(line));
@@ -53,10 +61,20 @@ impl Endnotes {
         // A numbered list looks like such notes, so they count only in a text that has no surer ones.
         answers.retain(|_| !has_heading);
         let is_labelled = !sure.is_empty();
+        let first_call = bare_first_call(text);
+        // Where paragraphs are numbered, the notes begin from 1 again.
+        bare_firsts
+            .retain(|&(at, is_again)| !has_heading && (is_again || first_call.is_some_and(|it| it < at)));
+        let mut labelled = [&sure[..], &answers].concat();
+        labelled.extend(bare_firsts.iter().map(|&(at, _)| at));
         let mut starts = [if is_labelled { sure } else { possible }, answers].concat();
         starts.sort_unstable();
-        let may_be_unlabelled = !is_labelled && (!called.is_empty() || has_bare_first_call(text));
-        Self { starts, are_sure: is_labelled || may_be_unlabelled, may_be_unlabelled }
+        let may_be_unlabelled = !is_labelled && (!called.is_empty() || first_call.is_some());
+        Self { starts, labelled, are_sure: is_labelled || may_be_unlabelled, may_be_unlabelled }
+    }
+
+    pub fn labelled_starts(&self) -> impl Iterator<Item = usize> {
+        self.labelled.iter().copied()
     }
 
     pub fn first_within(&self, bytes: Range<usize>) -> Option<usize> {
@@ -66,7 +84,7 @@ impl Endnotes {
 }
 
 /// The `3` of a text that begins with `[3]`, or the sign of `[*]`.
-fn bracketed_label(text: &str) -> Option<&str> {
+pub(super) fn bracketed_label(text: &str) -> Option<&str> {
     let rest = text.strip_prefix('[')?;
     let label = rest[..rest.floor_char_boundary(MAX_LABEL_BYTES + 1)].split_once(']')?.0;
     let is_number = label.len() <= 3 && label.bytes().all(|byte| byte.is_ascii_digit());
@@ -90,12 +108,13 @@ fn lexis_labels(line: &str) -> impl Iterator<Item = &str> {
 }
 
 /// As in `the claim.1 But`, where a raised number has lost its height.
-fn has_bare_first_call(text: &str) -> bool {
-    text.match_indices(['1', '¹']).any(|(at, call)| {
+fn bare_first_call(text: &str) -> Option<usize> {
+    let found = text.match_indices(['1', '¹']).find(|&(at, call)| {
         let word = text[..at].trim_end_matches(['.', ',', ';', ':', '"', '”', '’', ')']);
         word.chars().rev().take(3).filter(|letter| letter.is_lowercase()).count() == 3
             && text[at + call.len()..].starts_with(char::is_whitespace)
-    })
+    });
+    found.map(|(at, _)| at)
 }
 
 /// As `FN3` and `Footnote 3` are.

@@ -1,4 +1,4 @@
-//! Several passages of one filing, each with its place in the text and its page.
+//! Several passages of one filing, each with its place in the text, its page and its part.
 
 use std::{cmp::Reverse, ops::Range};
 
@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cut, Extent, MAX_BYTES, MAX_MATCHES, Match, Snippet, WORDS, cut,
     elsewhere::required,
+    endnotes::Endnotes,
+    parts::{Part, Parts},
     star_pages::{Pages, leading_bytes},
     window,
 };
@@ -26,12 +28,21 @@ pub struct Passage {
     pub page: Option<String>,
     /// The page on which it ends, if that is a later one.
     pub last_page: Option<String>,
+    /// The one of the filing's citations that has those pages.
+    pub reporter: Option<String>,
+    pub part: Option<Part>,
 }
 
 impl Query {
     /// The same query, with snippets that have up to `count` [`super::Snippet::passages`].
     pub fn quoting_passages(mut self, count: u8) -> Self {
         self.passages = count;
+        self
+    }
+
+    /// The same query, with passages whose pages are those of a citation in this field.
+    pub fn with_citations_in(mut self, field: &str) -> Self {
+        self.citation_field = Some(field.into());
         self
     }
 }
@@ -42,12 +53,13 @@ type Stretch = (u32, Option<Span>, Range<u32>);
 /// The best first. Each is cut from the words that the better ones have left. `matches` are in order.
 pub(super) fn best<E>(
     query: &Query,
-    text: &str,
+    (text, citations): (&str, &[&str]),
     scan: &mut Scan<'_>,
     (matches, weights): (&[Match], &[u32]),
     stop: &mut dyn FnMut() -> Result<(), E>,
 ) -> Result<Vec<Passage>, E> {
-    let pages = Pages::of(text);
+    let notes = Endnotes::of(text);
+    let (pages, parts) = (Pages::of(text, citations, &notes), Parts::of(text, &notes));
     let mut unshown = match query.condition().filter(|_| query.binds()) {
         Some(condition) => unless_stopped(scan, stop, |places| required(condition, MAX_MATCHES, places))?,
         None => Vec::new(),
@@ -71,10 +83,11 @@ pub(super) fn best<E>(
         unshown.retain(|spans| !spans.iter().any(|span| made.words.contains(&span.first)));
         taken.iter().for_each(|bytes| made.stay_out_of(text, bytes));
         made.stay_on_known_pages(text, &pages);
+        made.stay_in_one_part(text, &parts);
         if !made.bytes.is_empty() {
             made.drop_leading_mark(text);
             taken.push(made.bytes.clone());
-            passages.push(placed(text, made, &pages));
+            passages.push(placed(text, made, &pages, &parts));
         }
     }
     Ok(passages)
@@ -160,6 +173,16 @@ impl Cut {
         }
     }
 
+    /// If its matches are in one opinion, it gives up the words around them that are another's.
+    fn stay_in_one_part(&mut self, text: &str, parts: &Parts) {
+        if let Some(marked) = self.marked_bytes()
+            && let (Some(_), part) = parts.around(marked.start)
+            && marked.end <= part.end
+        {
+            self.narrow(text, part.start.max(self.bytes.start)..part.end.min(self.bytes.end));
+        }
+    }
+
     fn drop_leading_mark(&mut self, text: &str) {
         let start = self.bytes.start + leading_bytes(&self.snippet.text);
         let is_marked = self.marked_bytes().is_some_and(|marked| marked.start < start);
@@ -169,8 +192,9 @@ impl Cut {
     }
 }
 
-fn placed(text: &str, Cut { snippet, bytes, .. }: Cut, pages: &Pages<'_>) -> Passage {
+fn placed(text: &str, Cut { snippet, bytes, .. }: Cut, pages: &Pages<'_>, parts: &Parts) -> Passage {
     let start = text[..bytes.start].chars().count() as u32;
+    let part = parts.of_bytes(&bytes);
     let ends = pages.of_bytes(bytes);
     Passage {
         place: start..start + snippet.text.chars().count() as u32,
@@ -178,5 +202,7 @@ fn placed(text: &str, Cut { snippet, bytes, .. }: Cut, pages: &Pages<'_>) -> Pas
         highlights: snippet.highlights,
         page: ends.map(|[first, _]| first.into()),
         last_page: ends.filter(|[first, last]| first != last).map(|[_, last]| last.into()),
+        reporter: ends.and(pages.reporter).map(String::from),
+        part,
     }
 }

@@ -2,29 +2,33 @@
 //!
 //! Treatises and unreported cases are cited by star page too, marks get lost, and footnotes are moved to the end. So a
 //! mark alone proves little. A stretch has a page if it lies between the marks of that page and the next, or if it is
-//! where the opinion ends and is no longer than a page. Text before the first mark needs a caption that cites its page.
+//! where the opinion ends and is no longer than a page. Text before the first mark needs a citation of its page, in
+//! the caption or the filing's field. A filing with citations there has no pages but those of [one of them](super::reporters).
 
 use std::{borrow::Cow, ops::Range};
 
 use foldhash::HashSet;
 
-use super::endnotes::Endnotes;
+use super::{endnotes::Endnotes, reporters::Reports};
 use crate::words::{page_mark_end, starred_end};
 
 /// Reporters' syllabi and arguments of counsel are often left out. Numbers further apart belong to different works.
 const MOST_PAGES_LEFT_OUT: u32 = 30;
 /// A page in two columns. A text may show that its own are longer.
 const PAGE_BYTES: usize = 6000;
-/// An opinion's own citation stands within its first bytes.
-const CAPTION_BYTES: usize = 300;
 /// Bounds the memory. A text with more has no pages.
 const MOST_MARKS: usize = 1 << 16;
 /// These words lead to a cited page.
 const LEADS: &[&str] =
     &["at", "p", "pp", "page", "pages", "id", "ib", "ibid", "supra", "infra", "ante", "post"];
 
-/// In the order of the text.
-pub(super) struct Pages<'a>(Vec<Page<'a>>);
+#[derive(Default)]
+pub(super) struct Pages<'a> {
+    /// In the order of the text.
+    all: Vec<Page<'a>>,
+    /// The filing's citation whose pages these are.
+    pub reporter: Option<&'a str>,
+}
 
 struct Page<'a> {
     /// From its mark.
@@ -33,20 +37,22 @@ struct Page<'a> {
 }
 
 impl<'a> Pages<'a> {
-    pub fn of(text: &'a str) -> Self {
+    /// `citations` are the values of the filing's field for those.
+    pub fn of(text: &'a str, citations: &[&'a str], notes: &Endnotes) -> Self {
         let all = marks(text);
         let own = own_marks(&all);
-        if own.is_empty() {
-            return Self(Vec::new());
-        }
-        let notes = Endnotes::of(text);
+        let Some(first) = own.first() else { return Self::default() };
+        let reports = Reports::of(citations, &text[..first.at]);
+        let lowest = own.iter().find(|mark| mark.look == Look::Own).unwrap_or(first).order.0;
+        let reporter = reports.of_first_mark(lowest);
         let whole = own.windows(2).filter(|pair| pair[1].follows(&pair[0]));
         let longest = whole.map(|pair| (pair[1].at - pair[0].at) * 5 / 4).fold(PAGE_BYTES, usize::max);
         // A quotation brings along the marks of the opinion that it is from.
-        if own.iter().all(|mark| is_quoted(text, mark.at)) {
-            return Self(Vec::new());
+        let is_borrowed = !opens_report(first, &reports) && own.iter().all(|mark| is_quoted(text, mark.at));
+        if is_borrowed || (reporter.is_none() && reports.has_field()) {
+            return Self::default();
         }
-        let mut pages = Vec::from_iter(page_before(text, &own).filter(|it| all[0].at == it.bytes.end));
+        let mut pages = Vec::from_iter(page_before(first, &reports).filter(|_| all[0].at == first.at));
         let numbers = HashSet::from_iter(own.iter().map(|mark| mark.order.0));
         let has_neighbour = |mark: &StarMark<'_>| {
             mark.order.1.is_some()
@@ -66,7 +72,12 @@ impl<'a> Pages<'a> {
                     start.filter(|_| notes.are_sure).unwrap_or(until)
                 }
                 (None, Some(_)) => continue,
-                _ if !(has_neighbour(mark) || is_set_as_a_page(text, mark)) => continue,
+                _ if !(has_neighbour(mark)
+                    || is_set_as_a_page(text, mark)
+                    || opens_report(mark, &reports)) =>
+                {
+                    continue;
+                }
                 (start_of_notes, _) => {
                     let mut end = start_of_notes.unwrap_or(until);
                     if end - mark.at > longest || (start_of_notes.is_none() && notes.may_be_unlabelled) {
@@ -84,7 +95,7 @@ impl<'a> Pages<'a> {
             highest = Some(mark.order);
             pages.push(Page { bytes: mark.at..end, label: mark.label.into() });
         }
-        Self(pages)
+        Self { all: pages, reporter }
     }
 
     /// The part of `bytes` around the byte `at` that is all on known pages.
@@ -102,7 +113,7 @@ impl<'a> Pages<'a> {
     }
 
     fn touching(&self, bytes: &Range<usize>) -> &[Page<'a>] {
-        let rest = &self.0[self.0.partition_point(|page| page.bytes.end <= bytes.start)..];
+        let rest = &self.all[self.all.partition_point(|page| page.bytes.end <= bytes.start)..];
         &rest[..rest.partition_point(|page| page.bytes.start < bytes.end)]
     }
 }
@@ -122,8 +133,8 @@ fn is_quoted(text: &str, at: usize) -> bool {
     before.matches('"').count() % 2 == 1 || before.rfind('“') > before.rfind('”')
 }
 
-/// Whether a mark with no neighbour is still a page's, unlike that of `dialed *69`: it is in brackets, within a word,
-/// between sentences, or at the page that the caption cites or the next.
+/// Whether a mark with no neighbour is still a page's, unlike that of `dialed *69`: it is in brackets, within a word
+/// or between sentences.
 fn is_set_as_a_page(text: &str, mark: &StarMark<'_>) -> bool {
     let before = paragraph_before(text, mark.at);
     let after = &text[mark.at + 1 + mark.label.len()..];
@@ -133,36 +144,23 @@ fn is_set_as_a_page(text: &str, mark: &StarMark<'_>) -> bool {
         || (is_after_sentence && after.trim_start().starts_with(char::is_uppercase))
         || text[mark.at..].starts_with('[')
         || (before.ends_with(char::is_alphabetic) && after.starts_with(char::is_alphabetic));
-    (is_set_apart && !is_quoted(text, mark.at))
-        || [0, 1].iter().any(|&back| {
-            mark.order.0.checked_sub(back).is_some_and(|page| caption_cites(&text[..mark.at], page))
-        })
+    is_set_apart && !is_quoted(text, mark.at)
 }
 
-/// Whether the text begins with a caption that has a citation of this first page, as `517 U.S. 559` is.
-fn caption_cites(text: &str, page: u32) -> bool {
-    let is_citation = |words: &[&str]| {
-        words[0].starts_with(char::is_uppercase)
-            && words[0].contains('.')
-            && words[0] != "No."
-            && words[1].parse() == Ok(page)
-    };
-    // A line of prose may cite any case.
-    let is_prose = |word: &str| word.len() > 3 && word.starts_with(char::is_lowercase);
-    let lines = text[..text.floor_char_boundary(CAPTION_BYTES)].lines();
-    let mut caption = lines.take_while(|line| !line.split_whitespace().any(is_prose));
-    caption.any(|line| Vec::from_iter(line.split_whitespace()).windows(2).any(is_citation))
+/// Whether the filing is cited at the mark's page, or at the one before.
+fn opens_report(mark: &StarMark<'_>, reports: &Reports<'_>) -> bool {
+    reports.begin_on(mark.order.0) || reports.begin_on(mark.order.0.wrapping_sub(1))
 }
 
-/// All before the first mark, if the caption cites the page before it. A caption that has the mark's own number too may
-/// cite two reporters, and the opinion may begin at the mark.
-fn page_before(text: &str, own: &[StarMark<'_>]) -> Option<Page<'static>> {
-    let first = own.first().filter(|it| matches!(it.order, (2.., None)) && it.look == Look::Own)?;
-    let (before, page) = (&text[..first.at], first.order.0 - 1);
-    let mut numbers =
-        before[..before.floor_char_boundary(CAPTION_BYTES)].split(|it: char| !it.is_ascii_digit());
-    (first.at <= PAGE_BYTES && caption_cites(before, page) && numbers.all(|it| it != first.label))
-        .then(|| Page { bytes: 0..first.at, label: page.to_string().into() })
+/// All before the first mark, if the filing is cited at the page before it. If it is cited at the mark's own page too,
+/// those may be two reporters, and the opinion may begin at the mark.
+fn page_before(first: &StarMark<'_>, reports: &Reports<'_>) -> Option<Page<'static>> {
+    let (number @ 2.., None) = first.order else { return None };
+    (first.look == Look::Own
+        && first.at <= PAGE_BYTES
+        && reports.begin_on(number - 1)
+        && !reports.begin_on(number))
+    .then(|| Page { bytes: 0..first.at, label: (number - 1).to_string().into() })
 }
 
 #[derive(Clone, Copy)]
