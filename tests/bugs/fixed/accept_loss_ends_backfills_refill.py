@@ -1,5 +1,5 @@
 """All log nodes get new addresses during a backfill. The recovery loses nothing, so the admin accepts it at once.
-That must not end the backfill's refill. With --control there is no recovery."""
+An imported seal through a revision must still withhold what the backfill delivers. With --control there is no recovery."""
 
 import nodes
 from doubts_lib import Cluster
@@ -23,7 +23,6 @@ def move_log_nodes(cluster):
     recover = ("admin", "force-recovery", "--accept-data-loss")
     assert wait_for(lambda: cluster.admin(*recover, check=False).returncode == 0, 60)
     assert wait_for(lambda: is_up(cluster), 90)
-    cluster.client("seals", "confirm")
     cluster.client("staleness", "accept-loss")
     assert wait_for(lambda: cluster.client("open", check=False).returncode == 0, 60)
 
@@ -32,7 +31,7 @@ def case():
     old, new = Cluster(), Cluster(logs=3)
     old.everywhere(("first", 1, "motion", "24-1138"))
     old.seal("docket=24-1138", "--through", "3", quiet=True)
-    assert carry_seals(old, new)
+    carry_seals(old, new)
     if not CONTROL:
         move_log_nodes(new)
     new.everywhere(("a", 1, "secret", "24-1138"))

@@ -1,17 +1,13 @@
-"""A writer goes back an hour, says so with its watermark, and sends a veiled filing's earlier put again. seals.md says that such
-a watermark closes the cluster meanwhile. It stays open, and shows the sealed text. --control first imports an unrelated rule,
-so that the cluster is no longer one without a restore, recovery or import."""
+"""A writer goes back an hour, says so with its watermark, and sends a withheld filing's earlier put again. The sealed text is shown."""
 
 import time
 
 from nodes import Cluster, stamp
-from sealing_lib import CONTROL, must_run, run, stamped
+from sealing_lib import must_run, run, stamped
 
 
 def main():
     c = Cluster()
-    if CONTROL:
-        c.must("POST", "/v1/seal-rules", {"filter": {"docket": "19-77"}, "imported": True})
 
     def mark(behind):
         return dict(writer="keyword-01", complete_through=stamp(time.time() - behind), clock_lead_ms=0)

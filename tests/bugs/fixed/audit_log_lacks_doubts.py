@@ -15,7 +15,6 @@ def case():
     old.everywhere(("a", 1, "motion", "1"))
     old.seal("docket=24-1138")
     old.admin("backup", "create", old.folder + "/backup", quiet=True)
-    old.client("seals", "refill")
     history(old)
     assert not old.ids("secret") and old.doubts()
     old.client("seals", "export", old.folder + "/seals")

@@ -1,4 +1,4 @@
-"""An edit into 24-CV-1138 is doubted and settled as sealed. Its public correction is dropped as superseded, for good.
+"""An edit into 24-CV-1138 is withheld and settled as sealed. Its public correction is dropped as superseded, for good.
 Control: the edit spells the docket as the rule does."""
 
 from doubts_lib import Cluster
@@ -10,10 +10,9 @@ def case():
     c.everywhere(("a", 2, "first", "23-cv-1"))
     c.seal("docket=24-cv-1138")
     c.send(("a", 2, "secret", "24-cv-1138" if CONTROL else "24-CV-1138"))
-    if not CONTROL:
-        c.client("seals", "settle", "a", "--sealed")
-    c.send(("a", 2, "corrected", "23-cv-1"))
-    print(c.read("a"), c.doubts())
+    c.settle("a", "--sealed")
+    c.everywhere(("a", 3, "corrected", "23-cv-1"))
+    c.release("a")
     return c.ids("corrected") != ["a"]
 
 

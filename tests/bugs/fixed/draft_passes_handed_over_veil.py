@@ -1,5 +1,5 @@
-"""A forced recovery loses the only seal by filter, and a shard gives back its veil. The draft is sent anew, and shown.
-With --control the cluster has had another seal by then."""
+"""A forced recovery loses the only rule, and a shard gives back what it withheld. The draft is sent anew, and shown.
+With --control the cluster has had another rule by then."""
 
 import shutil
 import signal
@@ -18,7 +18,7 @@ def case():
     survivor.kill()
     cluster.seal("docket=24-1138")
     cluster.send(("a", 1, "secret", "24-1138"))
-    cluster.send(("a", 1, "redacted", "1"), (LAST, 1, "motion", "1"))
+    cluster.send((LAST, 1, "motion", "1"))
     assert wait_for(lambda: any(path.startswith("shard") for path in files_with(cluster, LAST.encode())), 100)
     for node in *lost, gateway:
         node.kill()
@@ -33,7 +33,7 @@ def case():
         shutil.rmtree(node.data)
         node.start()
     assert wait_for(lambda: cluster.client("open", check=False).returncode == 0, 100)
-    assert cluster.text("a") == "redacted", cluster.read("a")
+    assert cluster.text("a") is None and "a" in cluster.doubts(), cluster.read("a")
     assert not cluster.must("GET", "/v1/seal-rules")["rules"]
     if CONTROL:
         cluster.seal("docket=other")

@@ -1,39 +1,28 @@
-"""Rules are imported before the writers have delivered an edit of a filing's fields, and the sweep seals its vectors.
+"""Rules are imported before the writers have delivered an edit of a filing's fields, and the sweep destroys its vectors.
+--control: the edit is delivered to all three indexes."""
 
---control: the edit is delivered to all three indexes.
-"""
-
-import subprocess
-import time
-
-import nodes
-from known_lib import CONTROL, found, judge, run
+from doubts_lib import Cluster
+from nodes import commits
+from tools_lib import CONTROL, carry_seals, main, shown, wait_for_expiry
 
 
-def main():
-    old, new = nodes.Cluster(init=("--retention", "1s")), nodes.Cluster()
-    first = [{"id": "moved", "revision": 1, "fields": {"docket": "sealed"}}]
-    edit = [{"id": "moved", "revision": 2, "fields": {"docket": "open"}}]
-    edited = nodes.INDEXES if CONTROL else ["keyword"]
-    old.load(first)
-    new.load(first)
-    old.load(edit, edited)
-    time.sleep(5)
+def case():
+    old, new = Cluster(init=("--retention", "1s")), Cluster()
+    for cluster in old, new:
+        cluster.everywhere(("moved", 1, "filing", "sealed"))
+    first = commits(old.must("POST", "/v1/search", {"text": "filing"}))
 
-    file = f"{old.folder}/seals.jsonl"
-    for cluster, *arguments in [
-        (old, "seal", "--where", "docket=sealed", "--forever", "--yes"),
-        (old, "seals", "export", file),
-    ]:
-        subprocess.run([nodes.BIN, *arguments, "--url", f"http://{cluster.gateways[0].http}"], check=True)
-    url = ["--url", f"http://{new.gateways[0].http}"]
-    imported = subprocess.run([nodes.BIN, "seals", "import", file, *url], capture_output=True, text=True)
-    assert imported.returncode == 1 and "moved" in imported.stderr, imported
-    new.load(edit, edited)
-    subprocess.run([nodes.BIN, "seals", "settle", "moved", "--public", *url], check=True)
-    time.sleep(1)
-    hits = [found(cluster, "filing") for cluster in (old, new)]
-    return judge("both clusters show the filing", hits == [["moved"]] * 2, hits)
+    def edit(cluster):
+        (cluster.everywhere if CONTROL else cluster.send)(("moved", 2, "filing", "open"))
+
+    edit(old)
+    wait_for_expiry(old, first)
+    old.seal("docket=sealed")
+    carry_seals(old, new)
+    edit(new)
+    assert not new.ids("filing")
+    new.release("moved", "--whole")
+    return [shown(cluster, "filing") for cluster in (old, new)] != [["moved"]] * 2
 
 
-run(main)
+main(case)

@@ -1,5 +1,4 @@
-"""A doubt keeps its filing's id in clear. After `settle --sealed` and `erase --wait`, the id is still on the disks.
-Control: the filing is veiled with no doubt."""
+"""After `settle --sealed` and `erase --wait`, a filing's id is still on the disks. Control: it is sealed by its id, and was never withheld."""
 
 from doubts_lib import Cluster
 from sealing_lib import files_with
@@ -11,19 +10,15 @@ ID = "doe-v-acme-QZXJ7731KWV"
 def case():
     c = Cluster()
     c.everywhere(("first", 1, "motion", "24-1138"), ("other", 1, "motion", "1"))
+    c.seal("docket=24-1138", "--through", "3")
+    c.everywhere((ID, 1, "secret", "1" if CONTROL else "24-1138"))
     if CONTROL:
-        c.everywhere((ID, 1, "secret", "1"))
-        c.seal("docket=24-1138")
-        c.send((ID, 1, "secret", "24-1138"))
+        c.client("seal", ID, "--through", "1")
     else:
-        c.seal("docket=24-1138", "--through", "3")
-        c.client("seals", "refill")
-        c.everywhere((ID, 1, "secret", "24-1138"))
-        c.client("seals", "caught-up")
-        c.client("seals", "settle", ID, "--sealed")
+        c.settle(ID, "--sealed")
     assert not c.ids("secret")
     print("before:", files_with(c, ID.encode()))
-    c.client("erase", "--wait", "--yes")
+    c.client("erase", "--wait", "--keep-withheld", "--yes")
     left = files_with(c, ID.encode())
     print("after:", left)
     return bool(left)

@@ -1,5 +1,5 @@
-"""A veiled filing's correction is found public. Its own vector comes after all of that, and a hold is placed. When that vector
-is computed again, it is sealed as the draft's. With --control the correction needed no finding."""
+"""A withheld filing's correction is released. Its own vector comes after all of that, and a hold is placed. When that vector
+is computed again, the hold loses the filing. With --control no rule matches the correction."""
 
 import nodes
 from doubts_lib import Cluster
@@ -7,7 +7,7 @@ from tools_lib import CONTROL, main, shown
 
 
 def embed(c, value):
-    op = c.put("dense", "a", 1, vector=nodes.pack([1, value, 0, 0]))
+    op = c.put("dense", "a", 2, vector=nodes.pack([1, value, 0, 0]))
     c.write("dense", [op], stamp=c.write("dense", [])["commit"], wait="searchable")
 
 
@@ -16,9 +16,10 @@ def case():
     c.everywhere(("a", 1, "informant", "open"))
     c.seal("docket=24-cv-7")
     c.send(("a", 1, "informant", "24-cv-7"))
-    c.send(("a", 1, "redacted", "open" if CONTROL else "24-CV-7"))
-    if not CONTROL:
-        c.client("seals", "settle", "a", "--public")
+    redacted = ("a", 2, "redacted", "open" if CONTROL else "24-CV-7")
+    c.send(redacted)
+    c.send(redacted, index="token")
+    c.release("a")
     embed(c, 1)
     at = c.hold()["at"]
     assert shown(c, "redacted", at=at)

@@ -10,9 +10,7 @@ def case():
     cluster.everywhere(*[(id, 1, "informant", "24-7") for id in ("ab" if CONTROL else "b")])
     cluster.seal("docket=24-7", "--through", "1")
     if not CONTROL:
-        cluster.client("seals", "refill")
         cluster.everywhere(("a", 1, "informant", "24-7"))
-        cluster.client("seals", "caught-up")
         cluster.client("seals", "settle", "a", "--sealed")
     cluster.seal("docket=24-7")
     cluster.everywhere(("a", 2, "informant", "open"))

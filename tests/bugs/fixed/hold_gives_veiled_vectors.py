@@ -1,11 +1,12 @@
-"""A draft is veiled, and its correction has vectors of its own. `read` refuses the draft's vectors under a hold, but a search
+"""A draft is withheld, and its released correction has vectors of its own. `read` refuses the draft's vectors under a hold, but a search
 that names the hold's vector commits and a later keyword commit scores them, which gives them back exactly.
 --control searches at the hold's own three commits."""
 
 import random
 
-from nodes import INDEXES, Cluster, commits
+from nodes import INDEXES, commits
 from sealing_lib import CONTROL, must_run, run, stamped
+from tools_lib import Cluster
 
 DIMS = 8
 dice = random.Random(7)
@@ -30,6 +31,8 @@ def main():
     held = c.must("POST", "/v1/holds", {"ttl_seconds": 3600, "label": "brief"})["at"]
     deliver(c, 2, "petition, redacted", "24-2000", unit(), unit())
     must_run(c, "seal", "--where", "docket=24-1138", "--forever", "--yes")
+    c.release("petition")
+    assert c.ids("redacted") == ["petition"]
     for index in INDEXES:
         read = c.must("POST", f"/v1/indexes/{index}/read", {"ids": ["petition"], "at": held[index]})[
             "documents"

@@ -15,7 +15,7 @@ def case():
     wait_for_expiry(old, at)
     for cluster in [old, new] if CONTROL else [old]:
         cluster.client("seal", "--where", "docket=24-1138", "--through", 1, "--yes")
-    assert carry_seals(old, new)
+    carry_seals(old, new)
     return bool(shown(new, "informant", at=hold["at"]))
 
 

@@ -11,7 +11,8 @@ def case():
     fields = {"case": 10**30 + 1}
     old.load([{"id": "a", "fields": fields}])
     (new if CONTROL else old).must("POST", "/v1/seal-rules", {"filter": FILTER})
-    assert carry_seals(old, new) and old.ids("filing") == ["a"]
+    carry_seals(old, new)
+    assert old.ids("filing") == ["a"]
     new.load([{"id": "a", "fields": fields}])
     return new.ids("filing") != ["a"]
 

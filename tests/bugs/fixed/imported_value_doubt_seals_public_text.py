@@ -1,8 +1,8 @@
-"""An imported rule doubts another spelling of its docket. Settling that as sealed deletes a later revision which was shown, and
-drops the corrections of a filing that had left the docket. With --control both are settled as public."""
+"""An imported rule withholds another spelling of its docket. Settling that as sealed destroys a later revision which the admin never saw
+listed, and drops the corrections of a filing that had left the docket."""
 
 from doubts_lib import Cluster
-from tools_lib import CONTROL, carry_seals, main
+from tools_lib import carry_seals, main
 
 
 def case():
@@ -12,14 +12,12 @@ def case():
     new.hold()
     new.send(("b", 1, "draft", "23-cv-1"))
     carry_seals(old, new)
+    assert sorted(new.doubts()) == ["a", "b"]
     new.everywhere(("a", 2, "public", "23-cv-1"))
-    was_shown = new.text("a")
-    new.client("seals", "settle", "a", "b", "--public" if CONTROL else "--sealed")
-    remarks = new.send(("b", 1, "corrected", "23-cv-1"))
-    if "withheld" in remarks:
-        new.client("seals", "settle", "b", "--public")
-    print("a was", was_shown, "and is", new.text("a"), "; b is", new.text("b"))
-    return (was_shown and not new.text("a")) or new.text("b") != "corrected"
+    new.client("seals", "settle", "a", "b", "--sealed", "--yes", check=False)
+    new.everywhere(("b", 2, "corrected", "23-cv-1"))
+    new.release("a", "b", check=False)
+    return (new.text("a"), new.text("b")) != ("public", "corrected")
 
 
 main(case)

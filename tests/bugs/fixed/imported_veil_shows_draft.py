@@ -1,4 +1,4 @@
-"""An imported veil leaves its draft in view if the exporter has a correction. With --control the exporter has none."""
+"""An import leaves a withheld draft in view if the exporter has released a correction. With --control the exporter has none."""
 
 from tools_lib import CONTROL, Cluster, carry_seals, main, shown
 
@@ -15,8 +15,9 @@ def case():
     new.file("a", 1, "motion that names the informant", "24-1138")
     if not CONTROL:
         new.file("a", 2, "motion with the name removed", "24-2000")
+        new.release("a")
     assert new.ids("informant") == []
-    assert carry_seals(new, old)
+    carry_seals(new, old)
     code, opened = old.call("POST", "/v1/receipts/open", {"receipt": receipt})
     print("receipt ->", code, opened.get("hits"))
     return bool(shown(old, "informant") or opened.get("hits"))

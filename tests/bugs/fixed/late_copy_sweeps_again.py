@@ -1,4 +1,4 @@
-"""A copy of a seal through a revision, without `land_within`, arrives after that seal has ended, and deletes a later filing.
+"""A copy of a seal through a revision, without `land_within`, arrives after its rule was lifted, and hides a later filing.
 With --control there is no copy."""
 
 from doubts_lib import Cluster
@@ -20,11 +20,12 @@ def case():
     cluster = Cluster()
     cluster.send(("a", 1, "secret", "24-1138"))
     assert [seal(cluster), seal(cluster)] == [200, 200]
+    cluster.lift_all()
     cluster.send(("b", 1, "public", "24-1138"))
     if not CONTROL:
         seal(cluster)
     is_lost = cluster.text("b") != "public"
-    cluster.seal("docket=24-1138", "--through", "1", check=False)
+    cluster.seal("docket=24-1138", "--through", "1")
     assert cluster.text("b") is None
     return is_lost
 

@@ -1,5 +1,5 @@
-"""After the backup an imported seal puts a draft in doubt. Its redaction is settled as public. A follower that comes once the log
-is trimmed never learns of the doubt, so a restore shows the draft. With --control it comes at once."""
+"""After the backup an imported rule withholds a draft. Its redaction is released, and the rule lifted. A follower that comes once the log
+is trimmed never learns of that, so a restore shows the draft. With --control it comes at once."""
 
 from doubts_lib import Cluster
 from tools_lib import CONTROL, carry_seals, main, restored, shown
@@ -10,11 +10,11 @@ def case():
     old.everywhere(("a", 1, "informant", "24-7"))
     old.admin("backup", "create", old.folder + "/backup", quiet=True)
     other.everywhere(("z", 1, "motion", "24-7"))
-    other.seal("docket=24-7", "--through", "1")
+    other.seal("docket=24-7")
     carry_seals(other, old)
-    old.everywhere(("a", 1, "redacted", "24-8"))
-    old.client("seals", "settle", "a", "--public")
-    old.client("seals", "caught-up")
+    old.everywhere(("a", 2, "redacted", "24-8"))
+    old.release("a")
+    old.lift_all()
     if not CONTROL:
         old.client("erase", "--wait", "--yes", quiet=True)
     assert old.ids("redacted") == ["a"]

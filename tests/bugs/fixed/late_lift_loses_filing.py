@@ -11,10 +11,11 @@ def case():
     new.client("staleness", "accept-backup")
     old.client("seals", "lift", old.must("GET", "/v1/seal-rules")["rules"][0]["id"])
     if CONTROL:
-        assert carry_seals(old, new)
+        carry_seals(old, new)
     assert all(is_taken(cluster, "a", 1, "motion", "24-1138") for cluster in (old, new))
-    if not carry_seals(old, new):
-        new.client("seals", "settle", "a", "--public")
+    carry_seals(old, new)
+    if new.doubts():
+        new.release("a")
     is_taken(new, "a", 1, "motion", "24-1138")
     new.client("open")
     assert old.ids("motion") == ["a"]

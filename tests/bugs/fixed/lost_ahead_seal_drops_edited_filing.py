@@ -82,7 +82,6 @@ def main():
     log = open(c.gateways[0].log).read()
     for id, revision in set(re.findall(r'"(\w+)"@(\d+)', log)):
         run("seal", id, "--through", revision, *url(c))
-    run("seals", "confirm", *url(c))
     c.load(docs[1:2])
     run("staleness", "accept-loss", *url(c))
     texts = re.findall(r" part 1/1 (\S+)", log)
@@ -91,7 +90,6 @@ def main():
         c.must("POST", "/v1/seals", {"seals": [], "past_seals": texts})
         while c.must("POST", "/v1/seal-orders/sweep", {})["unswept"]:
             pass
-        run("seals", "caught-up", *url(c))
     run("open", *url(c))
     time.sleep(3)
     c.load(docs[2:])

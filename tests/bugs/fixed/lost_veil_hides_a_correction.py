@@ -1,5 +1,5 @@
-"""A forced recovery loses a veil. Its correction is delivered again, the cluster restarts, and only then is the veil imported
-from the audit log. The correction must be shown, or be listed and shown once it is found public."""
+"""A forced recovery loses that a filing was withheld. Its correction is delivered again, the cluster restarts, and only then is the
+audit log imported. The correction must be shown, or be listed and shown once it is released."""
 
 import shutil
 
@@ -7,7 +7,7 @@ from doubts_lib import Cluster
 from sealing_lib import wait_for
 from tools_lib import main
 
-CORRECTION = ("a", 1, "motion, redacted", "open")
+CORRECTION = ("a", 2, "motion, redacted", "open")
 
 
 def restart(cluster, meanwhile=lambda: None):
@@ -30,7 +30,6 @@ def recover_on_old_disks(cluster, survivors):
     cluster.join = survivors[0].address
     recover = ("admin", "force-recovery", "--accept-data-loss")
     assert wait_for(lambda: cluster.admin(*recover, check=False, quiet=True).returncode == 0, 60)
-    assert wait_for(lambda: cluster.client("seals", "confirm", check=False).returncode == 0, 90)
     assert wait_for(lambda: cluster.client("open", check=False).returncode == 0, 90)
     for node in cluster.logs[1:]:
         node.start()
@@ -44,16 +43,17 @@ def case():
     cluster.seal("docket=24-7", quiet=True)
     restart(cluster, lambda: [shutil.copytree(node.data, node.data + ".old") for node in survivors])
     cluster.send(("a", 1, "motion, informant", "24-7"))
-    assert not cluster.send(CORRECTION)
+    cluster.everywhere(CORRECTION)
+    cluster.release("a")
 
     recover_on_old_disks(cluster, survivors)
     assert cluster.text("a") == "motion, informant"
-    cluster.send(CORRECTION)
+    cluster.everywhere(CORRECTION)
     for _ in range(2):
         restart(cluster)
         cluster.client("seals", "import", "--audit-log", cluster.gateways[0].log, check=False)
         for id in cluster.doubts():
-            cluster.client("seals", "settle", id, "--public")
+            cluster.release(id)
         if cluster.text("a") != CORRECTION[2]:
             return True
     return False

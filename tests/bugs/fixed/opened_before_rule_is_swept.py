@@ -40,7 +40,6 @@ def main():
 
     on(cluster, "admin", "lost-batches", "--give-up", "--accept-data-loss")
     cluster.load([{"id": "lost"}], ["keyword"])
-    on(cluster, "seals", "confirm")
     if CONTROL:
         time.sleep(15)
     on(cluster, "open")

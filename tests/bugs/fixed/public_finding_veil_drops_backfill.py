@@ -1,5 +1,5 @@
-"""Seals are moved after a public finding. The new cluster is filled with only_if_newer, and veils the very text found public.
---control: the doubted edit is taken back after the finding."""
+"""Seals are moved after a whole release. The new cluster is filled with only_if_newer, and hides the very text that was released.
+--control: the withheld edit is taken back after the release."""
 
 from doubts_lib import Cluster
 from tools_lib import CONTROL, carry_seals, main
@@ -12,13 +12,13 @@ def case():
     old.send(("a", 1, "motion", "24-CV-1138"))
     if not CONTROL:
         old.send(public)
-    old.client("seals", "settle", "a", "--public")
+    old.release("a", "--whole")
     old.send(public)
-    assert carry_seals(old, new)
+    carry_seals(old, new)
     print(
         new.write("keyword", [new.put("keyword", "a", 1, "motion", {"docket": "24-1"})], only_if_newer=True)
     )
-    return new.text("a") is None and not new.doubts()
+    return new.text("a") != "motion"
 
 
 main(case)

@@ -1,5 +1,5 @@
-"""An import during a refill fails for a doubted filing, and is run again. The admin finds the filing public. Neither a backup
-from between the two runs nor a later hold may lose it. With --control the import is run once."""
+"""An import fails for a withheld filing, and is run again. The admin releases the filing. Neither a backup from between the two runs
+nor a later hold may lose it. With --control the import is run once."""
 
 import json
 
@@ -11,7 +11,6 @@ def case():
     old = Cluster()
     old.everywhere(("first", 1, "secret", "24-1138"))
     old.seal("docket=24-1138", "--through", "1", quiet=True)
-    old.client("seals", "refill", quiet=True)
     with open(file := old.folder + "/a.jsonl", "w") as out:
         json.dump(
             {
@@ -28,7 +27,6 @@ def case():
     old.admin("backup", "create", old.folder + "/backup", quiet=True)
     if not CONTROL:
         old.client("import", file, check=False, quiet=True)
-    old.client("seals", "caught-up", quiet=True)
     old.client("seals", "settle", "a", "--public")
     assert old.ids("motion") == ["a"]
     at = old.hold()["at"]

@@ -1,5 +1,5 @@
-"""A public filing is cited and backed up. An edit of its docket is doubted, taken back and found public. The receipt and the
-restore must keep the original. With --control the edit is taken back after the finding."""
+"""A public filing is cited and backed up. An edit of its docket is withheld, taken back and released whole. The receipt and the
+restore must keep the original. With --control the edit is taken back after the release."""
 
 from doubts_lib import Cluster
 from tools_lib import CONTROL, main, restored
@@ -14,7 +14,7 @@ def case():
     old.send(("a", 1, "motion", "24-CV-1138"))
     if not CONTROL:
         old.send(original)
-    old.client("seals", "settle", "a", "--public")
+    old.release("a", "--whole")
     if CONTROL:
         old.send(original)
     assert old.ids("motion") == ["a"]
@@ -23,7 +23,7 @@ def case():
     new = restored(old)
     new.client("staleness", "accept-backup", quiet=True)
     if new.doubts():
-        new.client("seals", "settle", "a", "--public")
+        new.release("a", "--whole")
     print("restored:", got := new.ids("motion"), new.read("a"), new.doubts())
     return not opened["hits"] or not got
 

@@ -1,4 +1,4 @@
-"""A public revision above a doubt waits for its vectors, and is left out, yet no staleness or `/missing` says so."""
+"""A public revision above a withheld one waits for its vectors, and is left out, yet no staleness or `/missing` says so."""
 
 import time
 
@@ -9,8 +9,7 @@ from sealing_lib import CONTROL, file_everywhere, must_run, run, stamped
 def main():
     c = Cluster()
     file_everywhere(c, id="a", fields={"docket": "open"})
-    must_run(c, "seal", "--where", "docket=24-cv-1", "--forever", "--yes")
-    # The control's exact match veils revision 1. The other spelling doubts it, through revision 1 only.
+    must_run(c, "seal", "--where", "docket=24-cv-1", "--through", "1", "--yes")
     stamped(c, "keyword", [c.put("keyword", "a", fields={"docket": "24-cv-1" if CONTROL else "24-CV-1"})])
     saved = stamped(c, "keyword", [c.put("keyword", "a", revision=2, fields={"docket": "open"})])
     assert not saved["superseded"] and "withheld" not in saved, saved

@@ -8,7 +8,6 @@ from tools_lib import CONTROL, main, restored
 def case():
     old = Cluster()
     new = restored(old)
-    new.client("seals", "caught-up")
     old.everywhere(("a", 1, "secret", "24-1138"))
     cited = old.must("POST", "/v1/search", {"text": "secret", "receipt": True})
     assert cited["hits"]

@@ -1,4 +1,4 @@
-"""A receipt cites a draft, which is then sent again, redacted and put in doubt. The redaction is found public.
+"""A receipt cites a draft, which is then sent again, redacted and withheld. The redaction is released.
 
 The receipt must go on withholding the draft. With --control the draft is not sent again.
 """
@@ -18,7 +18,7 @@ def case():
     if not CONTROL:
         c.send(("a", 1, "motion informant", "24-CV-7"))
     other.seal("docket=24-cv-7", quiet=True)
-    c.send(("a", 1, "motion redacted", "open"))
+    c.everywhere(("a", 2, "motion redacted", "open"))
     carry_seals(other, c)
     assert "a" in c.doubts() and not hits()
     c.client("seals", "settle", "a", "--public")

@@ -1,5 +1,5 @@
 """Under a restored rule, an edit under the same revision names the docket by mistake. Making the rule again then deletes the filing for ever,
-though the rule would only have veiled it, so its correction is lost. Control: that comes before the edit."""
+so its correction is lost. Control: that comes before the edit."""
 
 from doubts_lib import Cluster
 from tools_lib import CONTROL, main, restored
@@ -16,8 +16,8 @@ def case():
     new.everywhere(("a", 1, "motion", "24-1138"))
     new.seal("docket=24-1138")
     new.everywhere(("a", 2, "motion", "24-1"))
-    print(new.read("a"))
-    return new.text("a") is None and "a" not in new.doubts()
+    new.release("a", check=False)
+    return new.text("a") is None
 
 
 main(case)

@@ -1,5 +1,4 @@
-"""A restored rule is made again, as step 7 of the runbook says, but its twin goes on doubting edits.
-A misfiled edit's public correction under a higher revision gets a plain 200, and no search finds it. One under the same revision is withheld.
+"""A restored rule is made again, and its twin goes on withholding edits, so that one release does not show a correction.
 With --control all happens on the first cluster."""
 
 from doubts_lib import Cluster
@@ -13,12 +12,12 @@ def case():
         cluster = restored(cluster)
         cluster.client("staleness", "accept-backup")
         cluster.seal("docket=24-7")
-    assert not cluster.must("GET", "/v1/status").get("refilling_since")
-    cluster.everywhere(("higher", 1, "motion", "open"), ("same", 1, "motion", "open"))
-    cluster.send(("higher", 1, "misfiled", "24-7"), ("same", 1, "misfiled", "24-7"))
-    cluster.send(("higher", 2, "corrected", "open"), ("same", 1, "corrected", "open"))
-    print("in doubt:", sorted(cluster.doubts()))
-    return shown(cluster, "corrected") != ["higher", "same"]
+    cluster.everywhere(("a", 1, "motion", "open"))
+    cluster.send(("a", 1, "misfiled", "24-7"))
+    cluster.everywhere(("a", 2, "corrected", "open"))
+    rules = cluster.must("GET", "/v1/seal-rules")["rules"]
+    cluster.release("--rule", rules[0]["id"])
+    return len(rules) != 1 or shown(cluster, "corrected") != ["a"]
 
 
 main(case)

@@ -1,25 +1,26 @@
-"""An ended seal doubts a draft, whose redaction is found public. After the refill the draft is sent anew, and is shown.
-With --control it is settled as sealed before its redaction comes."""
+"""A rule withholds a draft, and an admin tries to release a redaction of the same revision. The draft is sent anew, and is shown.
+So it is under a hold, once the next revision is released. With --control the rule is not lifted."""
 
 from doubts_lib import Cluster
-from tools_lib import CONTROL, main
+from tools_lib import CONTROL, main, shown
 
 
 def case():
     c, draft = Cluster(), ("a", 1, "informant", "D")
-    c.everywhere(("first", 1, "x", "D"))
     c.seal("docket=D", "--through", "1", quiet=True)
-    c.client("seals", "refill", quiet=True)
     c.everywhere(draft)
-    if CONTROL:
-        c.client("seals", "settle", "a", "--sealed")
     c.send(("a", 1, "redacted", "E"))
-    c.client("seals", "caught-up", quiet=True)
-    if c.doubts():
-        c.client("seals", "settle", "a", "--public")
+    c.release("a", check=False)
+    if not CONTROL:
+        c.lift_all()
+    c.send(draft)
+    at = c.hold()["at"]
+    if shown(c, "informant"):
+        return True
+    c.everywhere(("a", 2, "redacted", "E"))
     assert c.ids("redacted") == ["a"]
     c.send(draft)
-    return c.ids("informant")
+    return shown(c, "informant") or shown(c, "informant", at=at)
 
 
 main(case)

@@ -14,7 +14,7 @@ def case():
     old.file("a", 2, "motion with the name removed", "24-2000")
     wait_for_expiry(old, at)
     old.client("seal", "--where", "docket=24-1138", "--through", 1, "--yes")
-    assert carry_seals(old, new)
+    carry_seals(old, new)
     time.sleep(1)
     new.watermark(writer="live-feed")
     time.sleep(1)

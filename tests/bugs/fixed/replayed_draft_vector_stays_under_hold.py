@@ -34,7 +34,6 @@ def case():
     new = restored(old)
     new.client("open", check=False)
     carry_seals(old, new)
-    old.client("seals", "refill")
     return any([gives_draft(old), gives_draft(new)])
 
 

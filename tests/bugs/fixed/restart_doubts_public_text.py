@@ -1,5 +1,5 @@
-"""A filing was in a docket by mistake, and left it before the seal. It is public. After a forced recovery its writer delivers it
-again, and it is still shown. Any later restart of its shard then hides it under a doubt. With --control there was no recovery."""
+"""A filing was in a docket by mistake, left it before the seal, and is released. After a forced recovery its writer delivers it
+again, and it is still shown. Any later restart of its shard then withholds it. With --control there was no recovery."""
 
 import shutil
 import time
@@ -17,20 +17,19 @@ def recover(c):
     for log in c.logs[1:]:
         log.start()
     time.sleep(8)
-    for words in (["seals", "confirm"], ["open"]):
-        c.client(*words, check=False, quiet=True)
+    c.client("open", check=False, quiet=True)
     assert c.ready(60)
 
 
 def case():
-    c, public = Cluster(logs=3), ("a", 1, "motion", "open")
-    for filing in (public, ("a", 1, "motion", "D"), public):
+    c, public = Cluster(logs=3), ("a", 2, "motion", "open")
+    for filing in (("a", 1, "motion", "D"), public):
         c.everywhere(filing)
     c.seal("docket=D")
+    c.release("a")
     if not CONTROL:
         recover(c)
     assert not c.everywhere(public)
-    c.client("seals", "caught-up")
     assert shown(c, "motion")
     c.shards[0].kill()
     c.shards[0].start()

@@ -1,5 +1,5 @@
-"""After the backup a draft is veiled, and its text and vectors are corrected, which seals the draft's vectors for good.
-On the restored cluster they are readable once the keyword writer has delivered. With --control the dense writer is first."""
+"""After the backup a draft is withheld, and its text and vectors are corrected and released. On the restored cluster the draft's vectors
+are readable once the keyword writer has delivered. With --control the dense writer is first."""
 
 from doubts_lib import Cluster
 from nodes import pack
@@ -20,10 +20,12 @@ def case():
     old.send(("a", 1, "informant", "24-7"))
     correct(old, "dense")
     correct(old, "keyword")
+    old.release("a")
     assert old.read("a", "dense", at=at)["veiled"]
     new = restored(old)
     for index in ["dense"] * CONTROL + ["keyword"]:
         correct(new, index)
+    assert new.text("a") == "redacted"
     print(read := new.read("a", "dense"))
     return read["revision"] == 1 and "vector" in read
 

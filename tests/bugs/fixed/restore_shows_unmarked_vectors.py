@@ -1,5 +1,5 @@
-"""After the backup two drafts are veiled and corrected, and no request names a past view. One correction has its own vectors.
-A restore must not show that draft's, and must keep those that the other uses. With --control the dense writer delivers first."""
+"""After the backup two drafts are withheld and corrected. One correction has its own vectors, and the other is released whole.
+A restore must not show the first draft's, and must keep those that the other uses. With --control the dense writer delivers first."""
 
 from doubts_lib import Cluster
 from tools_lib import CONTROL, main, restored, shown
@@ -15,6 +15,8 @@ def case():
     own, kept = [(id, 2, "redacted", "open") for id in ids]
     old.everywhere(own)
     old.send(kept)
+    old.release("own")
+    old.release("kept", "--whole")
     old.admin("backup", "follow", old.folder + "/backup", "--once")
     new = restored(old, "--accept-missing-seals")
     new.client("open")

@@ -11,7 +11,6 @@ def case():
     old.everywhere(("a", 1, "motion", "24-7"))
     carry_seals(first, old)
     old.client("seals", "settle", "a", "--public")
-    old.client("seals", "caught-up")
     assert old.text("a") == "motion"
     old.admin("backup", "create", old.folder + "/backup", quiet=True)
     steps = [

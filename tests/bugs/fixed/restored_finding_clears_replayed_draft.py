@@ -1,5 +1,5 @@
-"""After the backup a draft is doubted, and its redaction is found public. The restore brings that settlement, but neither text.
-The writer delivers the very same request again. Its answer says withheld, yet the draft is shown and is under no doubt.
+"""After the backup a draft is withheld, and its redaction is released. The restore brings that settlement, but neither text.
+The writer delivers the very same request again. Its answer says withheld, yet the draft is shown.
 That is so with the first stamp, and with only_if_newer. With --control the writer takes a new stamp."""
 
 from doubts_lib import Cluster
@@ -20,8 +20,8 @@ def case():
     requests = {"stamped": {"stamp": old.write("keyword", [])["commit"]}, "yielding": {"only_if_newer": True}}
     for id, how in requests.items():
         deliver(old, id, **how)
-        old.send((id, 1, "redacted", "open"))
-        old.client("seals", "settle", id, "--public")
+        old.everywhere((id, 2, "redacted", "open"))
+        old.release(id)
     new = restored(old)
     for id, how in requests.items():
         deliver(new, id, **({"stamp": new.write("keyword", [])["commit"]} if CONTROL else how))

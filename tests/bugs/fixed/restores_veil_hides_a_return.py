@@ -1,5 +1,5 @@
-"""A backup's row leaves its docket before a seal, and returns after it under the same revision. The restore veils that row.
-Each return must then be shown, or be listed and shown once it is found public."""
+"""A backup's row leaves its docket before a rule, and returns after its lift under the same revision. The restore withholds that row.
+Each return must then be shown, or be listed and shown once it is released."""
 
 from doubts_lib import Cluster
 from nodes import commits
@@ -16,6 +16,7 @@ def case():
     wait_for_expiry(old, commits(old.must("POST", "/v1/search", {"text": "motion"})))
     old.everywhere(("other", 1, "motion", "24-7"))
     old.seal("docket=24-7", "--through", "1")
+    old.lift_all()
     assert not old.send(*RETURNS)
 
     old.admin("backup", "follow", old.folder + "/backup", "--once", quiet=True)
@@ -23,8 +24,8 @@ def case():
     new.open()
     assert new.text("same") is None
     new.send(*RETURNS)
-    for id in new.doubts():
-        new.client("seals", "settle", id, "--public")
+    for id in {"same", "redacted"} & new.doubts().keys():
+        new.release(id, *["--whole"] * (id == "redacted"))
     return any(new.text(id) != text for id, _, text, _ in RETURNS)
 
 

@@ -1,5 +1,4 @@
-"""A draft is sent anew twice, and found sealed. The veil then knows no drafts, so a new correction is withheld.
---control: it is sent anew once."""
+"""A draft is sent anew twice, and found sealed. A new correction then can't be shown. --control: it is sent anew once."""
 
 from doubts_lib import Cluster
 from tools_lib import CONTROL, main
@@ -13,7 +12,8 @@ def case():
     for _ in range(1 if CONTROL else 2):
         c.send(("a", 1, "motion", "1"))
     c.client("seals", "settle", "a", "--sealed", "--yes")
-    c.send(("a", 1, "redacted", "2"))
+    c.everywhere(("a", 2, "redacted", "2"))
+    c.release("a", check=False)
     return c.text("a") != "redacted"
 
 

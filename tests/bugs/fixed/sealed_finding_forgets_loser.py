@@ -8,7 +8,6 @@ from tools_lib import CONTROL, main, restored, shown
 def case():
     old = Cluster()
     old.seal("docket=D", "--through", "1", check=False)
-    old.client("seals", "refill")
     old.admin("backup", "create", old.folder + "/backup", quiet=True)
     early = old.write("keyword", [])["commit"]
     old.everywhere(("a", 1, "informant", "D"))

@@ -1,6 +1,6 @@
 """`seals import` seals for ever a filing that the old cluster shows, if a restore has only its older revision.
 
-The import may withhold the filing, if it fails and names it. --control: the newer revision comes before the import.
+The import may withhold the filing, if it lists it. --control: the newer revision comes before the import.
 """
 
 import time
@@ -21,11 +21,11 @@ def main():
     new = restored(old, "--accept-missing-seals")
     if CONTROL:
         new.load(correction)
-    is_doubted = not carry_seals(old, new)
+    carry_seals(old, new)
     new.load(correction)
     new.open()
-    if is_doubted:
-        assert not found(new, "filing"), "a filing in doubt is shown"
+    if new.doubts():
+        assert not found(new, "filing"), "a withheld filing is shown"
         new.client("seals", "settle", "moved", "--public")
     is_shown = new.ids("filing") == ["moved"] and new.read("moved")["revision"] == 2
     return judge("the new cluster shows revision 2, as the old does", is_shown, new.read("moved"))

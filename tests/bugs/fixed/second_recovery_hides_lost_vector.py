@@ -50,7 +50,7 @@ def lose(c, witness, writes):
         c.write(i, [])
     assert until(lambda: st(c, witness)["state"] == "down", 60)
     tm("admin", "forget", witness.address, "--join", survivor.address)
-    for step in (["seals", "confirm"], ["staleness", "accept-loss"], ["open"]):
+    for step in (["staleness", "accept-loss"], ["open"]):
         on(c, *step)
 
 
@@ -92,7 +92,7 @@ def main():
             n.start()
         time.sleep(3)
         assert until(lambda: st(c, p)["state"] == "ready", 60)
-        for step in (["seals", "confirm"], ["staleness", "accept-loss"], ["open"]):
+        for step in (["staleness", "accept-loss"], ["open"]):
             on(c, *step)
     say("dense log:", c.must("GET", "/v1/status")["indexes"]["dense"]["log"])
     w.start()

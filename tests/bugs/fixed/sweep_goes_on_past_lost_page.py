@@ -33,8 +33,7 @@ def case():
         print("the next page:", code, answer.get("error") or answer["rule"])
         page = answer if code == 200 else page
         time.sleep(1)
-    for step in ("seals", "confirm"), ("open",):
-        assert wait_for(lambda step=step: cluster.client(*step, check=False, quiet=True).returncode == 0, 30)
+    assert wait_for(lambda: cluster.client("open", check=False, quiet=True).returncode == 0, 30)
     total = cluster.must("POST", "/v1/search", {"text": "motion", "total": True})["total"]
     print("filings of the sealed docket that are shown:", total)
     return total > 0

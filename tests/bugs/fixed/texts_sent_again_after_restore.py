@@ -1,5 +1,5 @@
-"""A filter is sealed twice. The cluster is lost, and a refilled one gets its texts. That one is restored, and all texts are sent again. A receipt withholds a public hit.
---control: sealed once. --lifted: both seals are lifted rules."""
+"""A filter is sealed and lifted twice. The cluster is lost, and a refilled one gets its texts. That one is restored, and all texts are sent again. A receipt withholds a public hit.
+--control: sealed once. --forever: the rules cover all revisions."""
 
 import json
 import re
@@ -34,17 +34,9 @@ def cited(c, receipt):
 
 
 def seal(c):
-    if has("--lifted"):
-        run(
-            "seals",
-            "lift",
-            json.loads(run("seal", "--where", "docket=D", "--forever", "--yes", "--json", *url(c)))["rule"][
-                "id"
-            ],
-            *url(c),
-        )
-    else:
-        run("seal", "--where", "docket=D", "--through", "1", "--yes", *url(c))
+    extent = ["--forever"] if has("--forever") else ["--through", "1"]
+    made = json.loads(run("seal", "--where", "docket=D", *extent, "--yes", "--json", *url(c)))
+    run("seals", "lift", made["rule"]["id"], *url(c))
 
 
 def texts(c, source):
@@ -63,7 +55,6 @@ def main():
         seal(old)
     texts(new, old)
     run("open", *url(new))
-    run("seals", "caught-up", *url(new))
     time.sleep(0.5)
     new.load([doc("public", "D")])
     receipt = new.must("POST", "/v1/search", dict(text="filing", receipt=True))["receipt"]

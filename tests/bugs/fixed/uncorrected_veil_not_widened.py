@@ -21,7 +21,7 @@ def case():
     old.client("seal", "--where", "docket=24-1138", "--forever", "--yes")
 
     # The runbook for a new model. The source has moved the filing into the sealed docket, and only the new cluster is fed.
-    assert carry_seals(old, new)
+    carry_seals(old, new)
     more = (
         {}
         if CONTROL
@@ -34,7 +34,6 @@ def case():
     new.client("open")
     assert new.ids("informant") == [] and new.read("a").get("veiled"), new.read("a")
 
-    # It may withhold the filing and fail. The draft must be hidden either way.
     carry_seals(new, old)
     code, opened = old.call("POST", "/v1/receipts/open", {"receipt": receipt})
     print("receipt ->", code, opened.get("hits"))

@@ -1,4 +1,4 @@
-"""The note of a draft that was never stored is in no audit log. A cluster that is rebuilt from a backup and that log shows the draft
+"""A draft was never stored, and its revision is withheld. A cluster that is rebuilt from a backup and the audit log shows the draft
 when it is sent again. --control gives the draft a batch of its own."""
 
 from doubts_lib import Cluster
@@ -6,9 +6,9 @@ from tools_lib import CONTROL, main, restored
 
 
 def correct(cluster):
-    cluster.send(("a", 1, "redacted", "3"))
+    cluster.everywhere(("a", 2, "redacted", "3"))
     if cluster.doubts():
-        cluster.client("seals", "settle", "a", "--public")
+        cluster.release("a")
     assert cluster.ids("redacted")
 
 
@@ -26,9 +26,11 @@ def case():
     new.client("seals", "import", "--audit-log", old.gateways[0].log, check=False)
     new.client("staleness", "accept-backup", quiet=True)
     new.client("open", check=False)
+    new.send(draft)
+    is_shown, at = new.ids("informant"), new.hold()["at"]
     correct(new)
     new.send(draft)
-    return new.ids("informant")
+    return is_shown or new.ids("informant") or new.ids("informant", at=at)
 
 
 main(case)

@@ -1,4 +1,4 @@
-"""A draft that loses under `only_if_newer` leaves no note, so it passes a later veil when it is sent with a stamp.
+"""A draft that loses under `only_if_newer` leaves no note. Its revision is withheld, and the draft is shown when it is sent with a stamp.
 --control: it loses by an old stamp."""
 
 from doubts_lib import Cluster
@@ -12,7 +12,8 @@ def case():
     c.write("keyword", [c.put("keyword", "a", 1, "informant", {"docket": "1"})], **how)
     c.seal("docket=D", quiet=True)
     c.send(("a", 1, "informant", "D"))
-    assert not c.send(("a", 1, "redacted", "3"))
+    c.send(("a", 1, "redacted", "3"))
+    c.release("a", check=False)
     c.send(("a", 1, "informant", "1"))
     return c.ids("informant")
 

@@ -1,6 +1,4 @@
-"""What the scripts on doubts share."""
-
-import json
+"""What the scripts on withheld filings share."""
 
 import tools_lib
 from nodes import INDEXES
@@ -24,10 +22,6 @@ class Cluster(tools_lib.Cluster):
 
     def seal(self, where, *how, **more):
         return self.client("seal", "--where", where, *(how or ["--forever"]), "--yes", **more)
-
-    def doubts(self):
-        listed = json.loads(self.client("seals", "doubts", "--json", quiet=True).stdout)
-        return {filing["id"]: filing for filing in listed["filings"]}
 
     def text(self, id):
         """The text that is shown once all that has been acknowledged is applied."""

@@ -1,5 +1,6 @@
 """What the scripts on backups, moves and upgrades share."""
 
+import json
 import os
 import signal
 import subprocess
@@ -83,6 +84,23 @@ class Cluster(nodes.Cluster):
             0
         ]
 
+    def doubts(self):
+        """The withheld filings, by id."""
+        listed = json.loads(self.client("seals", "doubts", "--json", quiet=True).stdout)
+        return {filing["id"]: filing for filing in listed["filings"]}
+
+    def settle(self, *words, **options):
+        """Lists the withheld filings, and decides as the words say."""
+        self.doubts()
+        return self.client("seals", "settle", *words, "--yes", **options)
+
+    def release(self, *words, **options):
+        return self.settle(*words, "--public", **options)
+
+    def lift_all(self):
+        for rule in self.must("GET", "/v1/seal-rules")["rules"]:
+            self.client("seals", "lift", rule["id"], quiet=True)
+
     def hold(self):
         return self.must("POST", "/v1/holds", {"label": "brief", "ttl_seconds": 3600})
 
@@ -108,15 +126,9 @@ def restored(old, *options):
 
 
 def carry_seals(source, target):
-    """Exports and imports. Returns false if the import failed for filings that it withholds and names."""
     file = f"{source.folder}/seals-{time.monotonic_ns()}.jsonl"
     source.client("seals", "export", file)
-    done = target.client("seals", "import", file, check=False)
-    if done.returncode:
-        withheld = {it["id"] for it in target.must("GET", "/v1/doubts")["filings"]}
-        named = {line.split()[0] for line in done.stderr.splitlines() if line.startswith(" ")}
-        assert done.returncode == 1 and withheld & named, done.stderr
-    return done.returncode == 0
+    target.client("seals", "import", file)
 
 
 def is_taken(cluster, id, revision, text, docket, **more):

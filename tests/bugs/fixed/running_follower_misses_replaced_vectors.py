@@ -1,4 +1,4 @@
-"""A follower runs while a draft is veiled and corrected, and no request names a past view. Then the cluster is lost.
+"""A follower runs while a draft is withheld, corrected and released, and no request names a past view. Then the cluster is lost.
 The restored one shows the draft's vectors until the dense writer delivers. With --control the follower starts again before the loss."""
 
 import subprocess
@@ -20,6 +20,7 @@ def case():
             old.seal("docket=24-7")
             old.send(("a", 1, "informant", "24-7"))
             old.everywhere(correction := ("a", 2, "redacted", "open"))
+            old.release("a")
             time.sleep(3)
             assert follower.poll() is None
         finally:
@@ -30,6 +31,7 @@ def case():
     new.client("open")
     assert new.text("a") is None
     new.send(correction)
+    assert new.text("a") == "redacted"
     read = new.read("a", "dense")
     return "vector" in read and read["revision"] == 1
 

@@ -1,4 +1,4 @@
-"""After the backup a draft is doubted for its spelling, its redaction is found public, and the rule is lifted.
+"""After the backup a draft is withheld for its spelling, its redaction is released, and the rule is lifted.
 The old cluster never showed the draft. The restored one does when it is replayed with a new stamp. With --control the rule stands."""
 
 from doubts_lib import Cluster
@@ -11,7 +11,7 @@ def case():
     old.admin("backup", "create", old.folder + "/backup", quiet=True)
     draft = ("a", 1, "informant", "24-CV-7")
     assert old.everywhere(draft)["withheld"]
-    old.send(("a", 1, "redacted", "open"))
+    old.everywhere(("a", 2, "redacted", "open"))
     old.client("seals", "settle", "a", "--public")
     if not CONTROL:
         old.client("seals", "lift", old.must("GET", "/v1/seal-rules")["rules"][0]["id"])
