@@ -66,3 +66,12 @@ def test_a_data_frames_missing_date_is_refused():
 def test_a_lone_id_is_not_read_letter_by_letter():
     with pytest.raises(TypeError, match=r"as in \['ca1-7'\]"):
         next(Calls(None, None).read("keyword", "ca1-7"))
+
+
+def test_tokens_may_be_an_array_of_arrays_as_a_data_frame_holds_them() -> None:
+    cell = np.empty(2, dtype=object)
+    cell[:] = [np.array([127.0, -3.0]), np.array([10.0, -254.0])]
+    assert encode_op(Put("a", 1, tokens=cell)) == encode_op(Put("a", 1, tokens=np.stack(list(cell))))
+    cell[1] = np.array([1.0])
+    with pytest.raises(ValueError, match="tokens must be numbers, in rows of one length"):
+        encode_op(Put("a", 1, tokens=cell))

@@ -133,7 +133,12 @@ def encode_write(ops: list[bytes], options: Mapping[str, Any]) -> bytes:
 
 
 def _floats(name: str, values: ArrayLike, dimensions: int) -> np.ndarray[Any, Any]:
-    array = np.asarray(values, dtype="<f4")
+    try:
+        array = np.asarray(values)
+        # A data frame holds a Parquet cell of token vectors as an array of arrays.
+        array = np.asarray(array.tolist() if array.dtype == object else array, dtype="<f4")
+    except ValueError as error:
+        raise ValueError(f"{name} must be numbers, in rows of one length") from error
     if array.ndim != dimensions:
         raise ValueError(f"{name} must be a {dimensions}-dimensional array, not one of shape {array.shape}")
     return array
