@@ -3,23 +3,41 @@
 //! A text that begins with a tag is markup, and is converted. One that only has a tag or an entity further on may be
 //! prose that speaks of them, so it is refused until `--markup` says which it is.
 
-mod colours;
 mod events;
 mod layout;
-mod nesting;
+mod notes;
 mod outline;
-mod selectors;
-mod styles;
+mod style;
 mod tags;
 mod writer;
 
 use html5gum::{Token, Tokenizer};
 
-use self::{layout::Fault, tags::Tags};
+use self::tags::Tags;
 use crate::{Input, error::excerpt, options::Markup};
 
 /// The name of the longest entity has 31 letters.
 const MAX_ENTITY_BYTES: usize = 33;
+
+/// Why markup has no sure plain text.
+enum Fault {
+    EndlessTag,
+    /// A reader may never have seen this text.
+    Hidden {
+        text: String,
+        cause: String,
+    },
+    /// This element or bar may lie over some text.
+    Cover(String),
+    /// A style sheet in another file may hide any text.
+    UnreadSheet,
+    /// It has too many rules to try, or elements that nest deeper than this.
+    Tangled(usize),
+    /// These letters stand for signs that import does not know.
+    Signs(String),
+    /// These letters are struck in part. They may be one word, as "unpaid" is, or an old word and its new one.
+    StruckInPart(String),
+}
 
 /// The plain text that a value stands for, or nothing if it is to be kept as it is.
 pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<String>, String> {
@@ -40,8 +58,17 @@ pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<St
     let text = layout::plain_text(&tags.with_other_brackets_escaped(), input.keep_hidden);
     text.map(Some).map_err(|fault| match fault {
         Fault::EndlessTag => format!("`{column}` has a tag that never ends; mend it, or give --markup none"),
-        Fault::Hidden(text) => format!(
-            "`{column}` has {}, which a browser may hide; remove it, or give --keep-hidden to make it public",
+        Fault::Hidden { text, cause } => format!(
+            "`{column}` has {}, which {cause} may hide; remove it, or give --keep-hidden to make it public",
+            excerpt(text.trim())
+        ),
+        Fault::Tangled(depth) => format!(
+            "`{column}` has too many style rules, or over {depth} elements within each other, to tell whether it hides \
+             text; simplify it, or give --keep-hidden to make all its text public"
+        ),
+        Fault::Signs(text) => format!(
+            "`{column}` has {} in one of WordPerfect's fonts of signs, whose names begin with WP; put in the signs that \
+             it stands for",
             excerpt(text.trim())
         ),
         Fault::Cover(cover) => format!(

@@ -302,7 +302,7 @@ fn text_that_stands_out_from_its_background_is_taken() {
         "<table bgcolor=black><tr><td><font color=white>Shown</font></table>",
         "<div style='background:black'></div>Shown",
         "<p style='color:windowtext;background:yellow;font-size:.8em;width:100%;overflow:auto'>Shown",
-        "<p style='background:url(a.gif) transparent;text-indent:-.25in;color:inherit'>Shown",
+        "<p style='background:none transparent;text-indent:-.25in;color:inherit'>Shown",
         "<style>body{background:#000}p{color:rgb(100% 100% 100% / 90%)}</style><body><p>Shown",
         "<style>table.a th{background:black;color:white}</style><table><tr><th><b>Shown",
     ];
@@ -381,7 +381,7 @@ fn white_text_is_refused_after_a_coloured_row_with_no_end_tag() {
 
 #[test]
 fn only_a_scale_that_may_shrink_text_away_hides_it() {
-    let page = |scale| format!("<style>a:hover{{transform:{scale}}}</style><p><a href=x>See</a>");
+    let page = |scale| format!("<style>a{{transform:{scale}}}</style><p><a href=x>See</a>");
     for scale in ["scale(1.05)", "scale(.98, 1)", "scaleX(110%)"] {
         assert_converted(&[(&page(scale), "See")]);
     }
@@ -446,7 +446,6 @@ fn a_linked_part_of_a_citation_is_no_footnote() {
 #[test]
 fn an_ancestor_that_a_browser_may_keep_open_still_hides() {
     for body in [
-        "<p class=a><div><b>Jane</b></div></p>",
         "<div class='a'/><b>Jane</b>",
         "<form class=a><div></form><b>Jane</b>",
         "<body><b>Jane</b><body class=a>",
@@ -454,10 +453,7 @@ fn an_ancestor_that_a_browser_may_keep_open_still_hides() {
     ] {
         assert_hidden(&[&format!("<style>.a b{{display:none}}</style>{body}")]);
     }
-    assert_hidden(&[
-        "<p style='color:white'><div>Jane</div></p>",
-        "<td><center style='color:white'></td>Jane",
-    ]);
+    assert_hidden(&["<td><center style='color:white'></td>Jane"]);
 }
 
 #[test]
@@ -468,8 +464,114 @@ fn a_rule_that_may_not_apply_parts_no_word() {
 }
 
 #[test]
-#[should_panic(expected = "the white text is stored")]
 fn white_ink_that_is_carried_into_a_coloured_block_is_refused() {
-    let html = "<p><font color=white></p><p style='color:black'>Jane";
-    assert!(read("f.html", html, &[]).is_err(), "the white text is stored");
+    assert_hidden(&["<p><font color=white></p><p style='color:black'>Jane"]);
+}
+
+#[test]
+fn a_style_that_is_not_known_to_be_harmless_is_refused_by_name() {
+    for style in [
+        "mask:linear-gradient(#0000,#0000)",
+        "mix-blend-mode:screen",
+        "rotate:y 90deg",
+        "all:unset",
+        "-webkit-text-stroke:9px",
+        "letter-spacing:-9px",
+        "text-shadow:0 0 9px",
+        "color:color-mix(in srgb,white,white)",
+        "margin-left:calc(0px - 99em)",
+        "transform:translateX(-9999px)",
+        "right:9999px",
+        "text-indent:100%",
+    ] {
+        let html = format!("<div style='position:absolute;{style}'><p>Jane");
+        assert_hidden(&[&html]);
+        assert_refused("f.html", &html, "", &format!("`{style}`"));
+    }
+    assert_hidden(&[
+        "<svg><text y=20 fill=white>Jane</text></svg>",
+        "<video>Jane</video>",
+        "<p style='background:url(a.gif)'>Jane",
+        "<p style='font-size:40%'><span style='font-size:40%'>Jane",
+        "<div style='margin-left:-70px'><p style='text-indent:-70px'>Jane",
+        "<p style='width:9em;white-space:nowrap;overflow:hidden'>A minor of the name of Jane",
+        "<style>div{& b{color:white}}</style><div><b>Jane",
+        "<style>@media (min-width:1px){p{color:white}}</style><p>Jane",
+        "<style>p{color:white!important}</style><p style='color:black'>Jane",
+        "<div style='background:white'><p style='position:relative;z-index:-1'>Jane",
+        "<w:p><w:r><w:rPr><w:color w:val='FFFFFF'/></w:rPr><w:t>Jane</w:t></w:r></w:p>",
+        "<w:p><w:r><w:rPr><w:b/><w:highlight w:val='black'/></w:rPr><w:t>Jane</w:t></w:r></w:p>",
+        "<w:p><w:del><w:r><w:delText>Jane</w:delText></w:r></w:del></w:p>",
+    ]);
+}
+
+#[test]
+fn what_word_processors_and_edgar_write_is_taken() {
+    assert_shown(&[
+        "<style>@import url('https://themes.googleusercontent.com/fonts/css?kit=a');.l>li:before{content:'●  '}\
+         p{color:#000}.c1{color:#fff}.c2{background-color:#073763}</style><table><tr><td class=c2><p><span class=c1>Shown",
+        "<style><!-- @font-face{panose-1:2 4} @list l0:level1{mso-level-text:a} a:link,span.L{color:blue} --></style>\
+         <p style='margin-left:-.5in;tab-stops:.5in;mso-pagination:none'><img src=seal.png>Shown<o:p></o:p>",
+        "<style>@page{size:8in 11in} p{color:#000;background:transparent;so-language:en}</style><p>Shown",
+        "<div style='display:none'><ix:header><ix:hidden>0001</ix:hidden></ix:header></div><p>Shown",
+        "<table><tr><td style='display:none'/><td style='background:#cceeff;overflow:hidden;height:9pt'>Shown</table>",
+        "<div style='height:45pt;position:relative'><div style='bottom:0;position:absolute'><img src=a.png>Shown",
+        "<style>p:hover{display:none}</style><p style='font:bold 10pt/12pt Times New Roman, serif'>Shown",
+        "<w:p><w:pPr><w:rPr><w:vanish/></w:rPr></w:pPr><w:r><w:rPr><w:vanish w:val='0'/></w:rPr><w:t>Shown</w:t></w:r></w:p>",
+    ]);
+}
+
+#[test]
+fn a_rule_for_children_sets_words_apart() {
+    assert_converted(&[(
+        "<style>.caption > span{display:block}</style><div class=caption><span>DOE</span><span>Plaintiff</span></div>",
+        "DOE Plaintiff",
+    )]);
+}
+
+#[test]
+fn a_font_of_signs_gives_its_signs() {
+    let sign = |letter| format!("<span style='font-family:\"WP TypographicSymbols\"'><b>{letter}</b></span>");
+    assert_converted(&[
+        (
+            &format!("<p>no {}cause{} under {} 1983", sign("A"), sign("@"), sign("'")),
+            "no “cause” under § 1983",
+        ),
+        ("<p>5 <font face=Symbol>m</font>g <font face='Wingdings'>x</font>Yes", "5 μg ☒Yes"),
+        ("<style>p{font:9pt Symbol}</style><p>a<span style='font-family:Arial'>a", "αa"),
+        ("<w:p><w:r><w:sym w:font='WP TypographicSymbols' w:char='0027'/><w:t> 2</w:t></w:r></w:p>", "§ 2"),
+    ]);
+    assert_refused("f.html", "<p>Pe<font face='WP MultinationalA Roman'>Z</font>a", "", "WordPerfect");
+}
+
+#[test]
+fn words_runs_part_no_word() {
+    assert_converted(&[(
+        "<w:p>\n <w:r><w:t>immu</w:t></w:r>\n <w:proofErr/><w:r><w:rPr><w:rFonts w:ascii='Arial'/></w:rPr><w:t>nity</w:t><w:tab/>\
+         <w:instrText>PAGE</w:instrText><w:t>co</w:t><w:noBreakHyphen/><w:t>op</w:t><w:br/><w:t>So</w:t></w:r></w:p>",
+        "immunity co-op\nSo",
+    )]);
+}
+
+#[test]
+fn a_footnote_in_xml_cuts_no_sentence() {
+    assert_converted(&[
+        (
+            "<RULE><P>good cause <SU>12</SU><FTREF/> to <E T='03'>w</E>aive</P></RULE>",
+            "good cause [12] to waive",
+        ),
+        (
+            "<doc><p>The duty<authorialNote marker='1'><p>See it.</p></authorialNote> is strict.</p><p>So.</p></doc>",
+            "The duty[1] is strict.\n\nSee it.\n\nSo.",
+        ),
+        ("<opinion><p>So.</p><footnote label='1'><p>See it.</p></footnote></opinion>", "So.\n\nSee it."),
+    ]);
+}
+
+#[test]
+fn a_page_that_would_take_too_long_to_check_is_refused() {
+    let unclosed = String::from_iter((0..900).map(|id| format!("<b id={id}>")));
+    for html in ["<div>".repeat(100_000) + "Jane", format!("<p>{unclosed}{}", "<p>Jane".repeat(50_000))] {
+        assert_refused("f.html", html, "", "within each other");
+    }
 }

@@ -1,4 +1,4 @@
-//! What html5gum reads from HTML, with an end for each empty element, and without scripts and comments.
+//! What html5gum reads from HTML, with an end for each empty element, and without scripts, comments and other data for programs.
 
 use std::iter;
 
@@ -6,13 +6,15 @@ use html5gum::{Error, StartTag, State, Token, Tokenizer};
 
 use super::tags::Role;
 
-pub const EMPTY_ELEMENTS: [&str; 6] = ["col", "hr", "img", "input", "link", "meta"];
+const EMPTY_ELEMENTS: [&str; 6] = ["col", "hr", "img", "input", "link", "meta"];
+/// What EDGAR's pages and Word's XML hold for programs: the header of inline XBRL, field codes and pictures.
+const DATA: [&str; 5] = ["ix:header", "pkg:binarydata", "w:bindata", "w:flddata", "w:instrtext"];
 
 pub enum Event {
     Open(String, StartTag<()>),
     Close(String),
     Text(String),
-    Sheet(String),
+    Sheet(String, StartTag<()>),
     /// In a court's XML, the `style` is the name of the case. It is markup.
     CaseName(String),
 }
@@ -30,7 +32,14 @@ pub fn events(html: &str) -> impl Iterator<Item = Option<Event>> {
             return Some(match token {
                 Token::StartTag(tag) => {
                     let name = string(&tag.name);
-                    if tag.self_closing || Role::of(&name) != Some(Role::Hidden) {
+                    if !tag.self_closing && DATA.contains(&&*name) {
+                        let is_end =
+                            |token: &Token| matches!(token, Token::EndTag(end) if end.name == tag.name);
+                        if tokens.by_ref().flatten().any(|token| is_end(&token)) {
+                            continue;
+                        }
+                        return Some(None);
+                    } else if tag.self_closing || Role::of(&name) != Some(Role::Hidden) {
                         let is_empty = (tag.self_closing && name != "br") || EMPTY_ELEMENTS.contains(&&*name);
                         empty = is_empty.then(|| name.clone());
                         return Some(Some(Event::Open(name, tag)));
@@ -39,7 +48,7 @@ pub fn events(html: &str) -> impl Iterator<Item = Option<Event>> {
                     match raw_text(tokens.by_ref().flatten()) {
                         Some(_) if name != "style" => continue,
                         Some(css) if ["{", "@", "/*"].iter().any(|sign| css.contains(sign)) => {
-                            Some(Event::Sheet(css))
+                            Some(Event::Sheet(css, tag))
                         }
                         content => content.map(Event::CaseName),
                     }
@@ -51,6 +60,11 @@ pub fn events(html: &str) -> impl Iterator<Item = Option<Event>> {
             });
         }
     })
+}
+
+/// In lower case.
+pub fn attribute(tag: &StartTag<()>, name: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(tag.attributes.get(name.as_bytes())?).to_lowercase())
 }
 
 /// All up to the next end tag, if there is one.

@@ -3,16 +3,17 @@
 //! Paragraphs are parted by blank lines, a page's beginning is `*209`, and a footnote's number is `[3]`. Phrases pass
 //! over both marks.
 
-use std::mem;
+use std::{collections::HashMap, mem};
 
 use html5gum::StartTag;
 use tidemark_core::spelling::is_digits;
 
 use super::{
-    events::{Event, events},
-    nesting::Nesting,
+    Fault,
+    events::{Event, attribute, events},
+    notes::with_notes_after_paragraphs,
     outline::Outline,
-    styles::{Effects, attribute},
+    style::{Font, Look, Looks},
     tags::Role,
     writer::{Gap, Writer},
 };
@@ -20,67 +21,46 @@ use super::{
 /// A longer text is no page's or footnote's label.
 const MAX_LABEL_BYTES: usize = 12;
 
-/// Why markup has no sure plain text.
-pub enum Fault {
-    EndlessTag,
-    /// A reader may never have seen this text.
-    Hidden(String),
-    /// This element or bar may lie over some text.
-    Cover(String),
-    /// A style sheet in another file may hide any text.
-    UnreadSheet,
-    /// These letters are struck in part. They may be one word, as "unpaid" is, or an old word and its new one.
-    StruckInPart(String),
-}
-
 pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
-    let (outline, mut layout) = (Outline::of(html).ok_or(Fault::EndlessTag)?, Layout::default());
-    if !keeps_hidden && (outline.styles.is_incomplete || html.contains("<?xml-stylesheet")) {
-        return Err(Fault::UnreadSheet);
+    let events = with_notes_after_paragraphs(events(html).collect::<Option<_>>().ok_or(Fault::EndlessTag)?);
+    let (looks, outline, mut layout) = (Looks::of(&events), Outline::of(&events), Layout::default());
+    let doubt = html.contains("<?xml-stylesheet").then_some(Fault::UnreadSheet).or(looks.doubt);
+    if let Some(fault) = doubt.filter(|_| !keeps_hidden) {
+        return Err(fault);
     }
-    let mut nesting = Nesting::default();
-    let (mut hidden, mut struck, mut was_struck) = (Extent::default(), Extent::default(), false);
-    for event in events(html) {
-        match event.ok_or(Fault::EndlessTag)? {
+    let (mut struck, mut was_struck) = (Extent::default(), false);
+    // For each name, the roles that CSS gave the open elements.
+    let mut styled = HashMap::<&str, Vec<Option<Role>>>::new();
+    let is_open = |styled: &HashMap<_, Vec<_>>, name| styled.get(name).is_some_and(|it| !it.is_empty());
+    for (event, look) in events.iter().zip(looks.of_events) {
+        match event {
             Event::Open(name, tag) => {
-                nesting.make_way_for(&name);
-                let (keys, effects) =
-                    outline.styles.of(&name, &tag, nesting.keys().filter(|_| !outline.has_unsure_ancestors));
-                let styled = if name == "br" { None } else { nesting.open(&name, keys, effects) };
-                if !keeps_hidden && nesting.may_cover() {
-                    return Err(Fault::Cover(format!("<{name}>")));
-                }
-                hidden.open(&name, effects.hides && !keeps_hidden);
-                // Word hides a run by one of its properties.
-                if name == "w:vanish" && !keeps_hidden && !hidden.is_open() {
-                    hidden.open("w:r", true);
-                }
-                let strikes = effects.strikes || ["del", "s", "strike"].contains(&&*name);
-                let content = if struck.open(&name, strikes) { Content::Struck } else { Content::of(&name) };
+                let strikes = look.strikes || ["del", "s", "strike"].contains(&&**name);
+                let content = if struck.open(name, strikes) { Content::Struck } else { Content::of(name) };
                 layout.seam.opened = layout.seam.opened.max(Some(content));
-                if outline.may_be_paragraph(&name) {
+                if outline.may_be_paragraph(name) {
                     layout.part_blocks();
                 }
-                let own = role(&name, &tag, effects, &layout.writer);
-                let role = styled.filter(|_| Role::of(&name) == Some(own)).unwrap_or(own);
-                layout.open(&name, role, is_of_parallel_reporter(&tag));
+                styled.entry(name).or_default().push(look.role_of(name));
+                let own = role(name, tag, look, &layout.writer);
+                let role = look.role_of(name).filter(|_| Role::of(name) == Some(own)).unwrap_or(own);
+                layout.open(name, role, is_of_parallel_reporter(tag));
+                if name == "w:sym" {
+                    layout.add(&word_symbol(tag)?);
+                } else if name == "w:nobreakhyphen" {
+                    layout.add("-");
+                }
             }
             Event::Close(name) => {
-                hidden.close(&name);
-                let content = if struck.close(&name) { Content::Struck } else { Content::of(&name) };
+                let content = if struck.close(name) { Content::Struck } else { Content::of(name) };
                 layout.seam.closed = layout.seam.closed.max(Some(content));
-                layout.close(&name, nesting.close(&name));
+                layout.close(name, styled.get_mut(&**name).and_then(Vec::pop).flatten());
             }
+            // Word's XML has text only in `w:t`. Other space there just indents the tags.
             Event::Text(text)
-                if (hidden.is_open() || (!keeps_hidden && nesting.may_hide_text()))
-                    && !text.trim().is_empty() =>
-            {
-                return Err(Fault::Hidden(text));
-            }
+                if text.trim().is_empty() && is_open(&styled, "w:p") && !is_open(&styled, "w:t") => {}
             Event::Text(text) => {
-                if nesting.add_text(&text) && !keeps_hidden {
-                    return Err(Fault::Cover(text));
-                }
+                let text = look.font.drawn(text).ok_or_else(|| Fault::Signs(text.clone()))?;
                 if mem::replace(&mut was_struck, struck.is_open()) != was_struck
                     && let Some(word) = layout.word_continued_by(&text)
                 {
@@ -90,14 +70,21 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
             }
             Event::CaseName(name) => {
                 layout.part(Role::Words);
-                layout.add(&plain_text(&name, keeps_hidden)?);
+                layout.add(&plain_text(name, keeps_hidden)?);
                 layout.part(Role::Words);
             }
-            Event::Sheet(_) => {}
+            Event::Sheet(..) => {}
         }
     }
     layout.end_mark();
     Ok(layout.writer.finish())
+}
+
+/// Word gives such a sign as a font and a number.
+fn word_symbol(tag: &StartTag<()>) -> Result<String, Fault> {
+    let value = |name| attribute(tag, name).unwrap_or_default();
+    let sign = String::from_iter(u32::from_str_radix(&value("w:char"), 16).ok().and_then(char::from_u32));
+    Font::named(&value("w:font")).drawn(&sign).ok_or(Fault::Signs(sign))
 }
 
 /// The outermost open element that has some effect on its text.
@@ -131,7 +118,7 @@ impl Extent {
 }
 
 /// CourtListener says in a class what an element is for.
-fn role(name: &str, tag: &StartTag<()>, effects: Effects, before: &Writer) -> Role {
+fn role(name: &str, tag: &StartTag<()>, look: Look, before: &Writer) -> Role {
     let classes =
         tag.attributes.get(b"class".as_slice()).map(|it| String::from_utf8_lossy(it)).unwrap_or_default();
     let has = |class| classes.split_whitespace().any(|it| it == class);
@@ -139,7 +126,7 @@ fn role(name: &str, tag: &StartTag<()>, effects: Effects, before: &Writer) -> Ro
         "a" | "span" if has("star-pagination") || has("page-label") => Role::PageMark,
         "a" if has("footnote") || has("footnotemark") => Role::Raised,
         "a" if may_call_note(tag, before) => Role::MayBeMark,
-        _ if effects.raises && Role::of(name) == Some(Role::Inline) => Role::MayBeMark,
+        _ if look.raises && Role::of(name) == Some(Role::Inline) => Role::MayBeMark,
         // CourtListener ends such an element before each citation, and begins another after it.
         "pre" if has("inline") => Role::Inline,
         name => Role::of(name).unwrap_or(Role::Words),
@@ -205,6 +192,10 @@ impl Layout {
     fn close(&mut self, element: &str, styled: Option<Role>) {
         if self.mark.as_ref().is_some_and(|mark| mark.element == element) {
             return self.end_mark();
+        }
+        // An empty element of XML has an end too, but breaks only one line.
+        if element != "br" && Role::of(element) == Some(Role::LineBreak) {
+            return;
         }
         let role = self
             .preformatted
@@ -298,7 +289,7 @@ impl Layout {
             self.add(&label[label.trim_end().len()..]);
         } else if label.is_empty()
             || role == Role::MayBeMark
-            || (element == "sup" && self.writer.is_continued_by(label.trim()))
+            || (["su", "sup"].contains(&&*element) && self.writer.is_continued_by(label.trim()))
         {
             self.add(&label);
         } else {

@@ -49,9 +49,9 @@ impl Role {
             "bold" | "emphasis" | "extracted-citation" | "italic" | "underline" => Self::Inline,
             "col" | "img" | "input" | "link" | "meta" => Self::Words,
             "sentence" | "td" | "th" => Self::Cell,
-            "w:r" | "w:t" => Self::Inline,
-            "w:p" => Self::Paragraph,
-            "br" => Self::LineBreak,
+            "w:tab" | "w:ptab" | "text:s" | "text:tab" => Self::Cell,
+            "w:p" | "text:h" | "text:p" => Self::Paragraph,
+            "w:br" | "w:cr" | "text:line-break" | "br" => Self::LineBreak,
             "article" | "aside" | "blockquote" | "body" | "caption" | "center" | "dd" | "div" | "dl"
             | "dt" | "figcaption" | "footer" | "h1" | "h2" | "h3" | "h4" | "h5" | "h6" | "header" | "hr"
             | "html" | "li" | "main" | "nav" | "ol" | "p" | "section" | "table" | "title" | "tr" | "ul"
@@ -60,8 +60,13 @@ impl Role {
             | "paragraph" | "parties" | "summary" | "syllabus" => Self::Paragraph,
             "pre" => Self::Preformatted,
             "page-number" | "page_number" => Self::PageMark,
-            "sup" | "footnotemark" | "footnote_reference" => Self::Raised,
+            "su" | "sup" | "footnotemark" | "footnote_reference" => Self::Raised,
             "script" | "style" => Self::Hidden,
+            // The Federal Register's emphasis, page breaks and calls of footnotes.
+            "e" | "ftref" | "prtpage" => Self::Inline,
+            // Word parts its runs anywhere, and keeps properties, bookmarks and fields between them.
+            _ if ["w:", "w14:", "text:"].iter().any(|it| name.starts_with(it)) => Self::Inline,
+            "ix:nonfraction" => Self::Inline,
             _ => return None,
         })
     }

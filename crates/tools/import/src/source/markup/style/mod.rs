@@ -1,0 +1,192 @@
+//! Whether a reader saw all of a page's text, and how its styles set words apart.
+//!
+//! Hidden text may be a failed redaction, which must not become searchable. So a page is taken only if every style that
+//! reaches its text is known to be harmless. For example, `text-align` always is, a colour is if it stands out from its
+//! background, and `mask` never is, because import does not know it.
+
+mod css;
+mod effects;
+mod fonts;
+mod hints;
+mod setting;
+mod tree;
+
+use std::rc::Rc;
+
+use scraper::ElementRef;
+
+pub use self::fonts::Font;
+use self::{
+    css::{Declaration, Sheets, Target},
+    effects::{Display, Effect},
+    setting::{Rank, Setting, Shape, Style},
+};
+use super::{
+    Fault,
+    events::{Event, attribute},
+    tags::Role,
+};
+
+/// Each rule is tried on each element. This many tries take a few seconds.
+const MAX_TRIES: usize = 200_000_000;
+
+/// How styles change the reading of an element or a text.
+#[derive(Clone, Copy, Default)]
+pub struct Look {
+    pub raises: bool,
+    pub strikes: bool,
+    pub font: Font,
+    display: Display,
+}
+
+impl Look {
+    /// Nothing, if the element keeps its own.
+    pub fn role_of(self, name: &str) -> Option<Role> {
+        match (self.display, Role::of(name)?) {
+            (Display::Inline, Role::Paragraph) if name == "div" => Some(Role::Inline),
+            (Display::Box | Display::Boxes, Role::Inline) => Some(Role::Cell),
+            _ => None,
+        }
+    }
+}
+
+pub struct Looks {
+    /// One for each event.
+    pub of_events: Vec<Look>,
+    /// The first reason to think that a reader did not see all the text.
+    pub doubt: Option<Fault>,
+}
+
+impl Looks {
+    pub fn of(events: &[Event]) -> Self {
+        let mut looks = Self { of_events: vec![Look::default(); events.len()], doubt: None };
+        let sheets = sheets(events);
+        looks.doubt = sheets.is_incomplete.then_some(Fault::UnreadSheet);
+        let mut rules = Vec::from_iter(
+            sheets
+                .rules
+                .into_iter()
+                .map(|(targets, declarations)| (targets, styles(&declarations, Rank::Sheet))),
+        );
+        rules.retain(|(_, styles)| !styles.is_empty());
+        let selectors: usize = rules.iter().map(|(targets, styles)| targets.len() + styles.len()).sum();
+        let elements = events.iter().filter(|it| matches!(it, Event::Open(..))).count();
+        match (selectors * elements <= MAX_TRIES).then(|| tree::tree(events)).flatten() {
+            Some(page) => looks.follow(page.root_element(), &rules, events),
+            None => looks.note(Fault::Tangled(tree::MAX_DEPTH)),
+        }
+        looks
+    }
+
+    fn note(&mut self, fault: Fault) {
+        self.doubt.get_or_insert(fault);
+    }
+
+    fn follow(&mut self, root: ElementRef, rules: &[(Vec<Target>, Vec<Style>)], events: &[Event]) {
+        let mut waiting = vec![(*root, Rc::new(Setting::default()), Display::Usual)];
+        while let Some((node, mut setting, mut display)) = waiting.pop() {
+            if let Some(element) = ElementRef::wrap(node) {
+                let (own, look) = self.visit(element, &setting, rules, events);
+                let is_box = display == Display::Boxes && look.display < Display::Box;
+                if let Some(slot) = tree::event_of(element).and_then(|it| self.of_events.get_mut(it)) {
+                    *slot = Look { display: if is_box { Display::Box } else { look.display }, ..look };
+                }
+                (setting, display) = (Rc::new(own), look.display);
+            }
+            for number in tree::texts_of(node) {
+                let Some(Event::Text(text) | Event::CaseName(text)) = events.get(number) else { continue };
+                self.of_events[number].font = setting.font;
+                if let Some(cause) = setting.doubt() {
+                    self.note(Fault::Hidden { text: text.clone(), cause });
+                } else if setting.may_cover() && effects::has_bar(text) && text.trim().chars().count() > 1 {
+                    self.note(Fault::Cover(text.clone()));
+                }
+            }
+            waiting.extend(node.children().rev().map(|child| (child, setting.clone(), display)));
+        }
+    }
+
+    fn visit(
+        &mut self,
+        element: ElementRef,
+        parent: &Setting,
+        rules: &[(Vec<Target>, Vec<Style>)],
+        events: &[Event],
+    ) -> (Setting, Look) {
+        let name = element.value().name();
+        let mut own = styles(&css::declarations(&hints::hints(element)), Rank::Hint);
+        let mut beside = Vec::new();
+        for (target, styles) in
+            rules.iter().flat_map(|(targets, styles)| targets.iter().map(move |it| (it, styles)))
+        {
+            if target.selector.as_ref().is_none_or(|it| it.matches(&element)) {
+                let styled = if target.is_beside_text { &mut beside } else { &mut own };
+                styled.extend(styles.iter().map(|it| Style { is_sure: target.is_sure, ..it.clone() }));
+            }
+        }
+        own.extend(styles(&css::declarations(element.attr("style").unwrap_or_default()), Rank::Attribute));
+        // XHTML ends `<div/>` at once, so what follows may lack its colours.
+        let start = tree::event_of(element).and_then(|it| events.get(it));
+        if matches!(start, Some(Event::Open(_, tag)) if tag.self_closing) {
+            own.iter_mut().for_each(|it| it.is_sure = false);
+        }
+        // In an old page, a table does not inherit its ink.
+        if name == "table" {
+            own.push(Style {
+                effect: Effect::Ink((0.0, 1.0)),
+                rank: Rank::Hint,
+                is_sure: false,
+                written: "".into(),
+            });
+        }
+
+        let sure = || own.iter().filter(|it| it.is_sure).map(|it| &it.effect);
+        let display =
+            sure().filter_map(|it| if let Effect::Display(it) = it { Some(*it) } else { None }).max();
+        let shape = match Role::of(name) {
+            _ if ["table", "tbody", "td", "th", "tr"].contains(&name) => Shape::Table,
+            Some(Role::Paragraph | Role::Preformatted) => Shape::Block,
+            _ if display >= Some(Display::Box) => Shape::Block,
+            _ => Shape::Inline,
+        };
+        let mut setting = parent.styled(&own, shape, tree::is_alone(element));
+        if let Some(cause) = hints::hiding(element) {
+            setting.hide(cause.into());
+        }
+        let has = |styles: &[Style], effect| styles.iter().any(|it| it.effect == effect);
+        if (setting.may_cover() && (has(&own, Effect::Opaque) || hints::is_opaque(name)))
+            || (has(&beside, Effect::Opaque) && setting.styled(&beside, Shape::Inline, false).may_cover())
+        {
+            self.note(Fault::Cover(format!("<{name}>")));
+        }
+        let (raises, strikes) = (has(&own, Effect::Raises), has(&own, Effect::Strikes));
+        (setting, Look { raises, strikes, font: Font::Usual, display: display.unwrap_or_default() })
+    }
+}
+
+fn sheets(events: &[Event]) -> Sheets {
+    let mut sheets = Sheets::default();
+    for event in events {
+        match event {
+            Event::Sheet(css, tag) => sheets.add(css, &attribute(tag, "media").unwrap_or_default()),
+            Event::Open(name, tag) if name == "link" => {
+                let value = |name| attribute(tag, name).unwrap_or_default();
+                if value("rel").contains("stylesheet") {
+                    sheets.link(&value("href"), &value("media"));
+                }
+            }
+            _ => {}
+        }
+    }
+    sheets
+}
+
+fn styles(declarations: &[Declaration], rank: Rank) -> Vec<Style> {
+    let of_one = |declaration: &Declaration| {
+        let rank = if declaration.is_important { Rank::Important } else { rank };
+        let written: Rc<str> = declaration.written.as_str().into();
+        let effects = effects::effects(declaration).into_iter();
+        effects.map(move |effect| Style { effect, rank, is_sure: true, written: written.clone() })
+    };
+    declarations.iter().flat_map(of_one).collect()
+}

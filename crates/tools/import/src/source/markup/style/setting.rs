@@ -1,0 +1,232 @@
+//! What an element passes on to all within it, and whether text there is known to be seen.
+//!
+//! Nothing here works out which of a sheet's rules wins. All that reach an element count, so text is taken only if it
+//! is legible by each.
+
+use std::rc::Rc;
+
+use super::{
+    effects::{COVERING_PIXELS, Effect, Paint, Side, USUAL_FONT_PIXELS},
+    fonts::Font,
+};
+
+/// Ink is legible if its lightness differs by this much from its background's. `#333` on black is not.
+const LEAST_CONTRAST: f32 = 0.21;
+const LEAST_FONT_PIXELS: f32 = 3.0;
+/// How far text may reach into the margins of the page, as a hanging indent does.
+const MARGIN_PIXELS: f32 = 100.0;
+/// A narrower box that cuts off its overflow may cut off words.
+const LEAST_CLIPPED_PIXELS: f32 = 100.0;
+/// Text that is placed further from the right or the bottom may pass the other edge.
+const FURTHEST_PIXELS: f32 = 600.0;
+
+/// Where a style comes from. A later kind overrules an earlier one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    Hint,
+    Sheet,
+    Attribute,
+    Important,
+}
+
+#[derive(Clone)]
+pub struct Style {
+    pub effect: Effect,
+    pub rank: Rank,
+    /// It has no condition, such as the width of the window.
+    pub is_sure: bool,
+    pub written: Rc<str>,
+}
+
+/// The least and the greatest lightness that a colour may have.
+#[derive(Clone, Copy)]
+struct Shades(f32, f32);
+
+impl Shades {
+    const BLACK: Self = Self(0.0, 0.0);
+    const WHITE: Self = Self(1.0, 1.0);
+
+    fn or(self, other: Self) -> Self {
+        Self(self.0.min(other.0), self.1.max(other.1))
+    }
+
+    fn under(self, (lightness, alpha): Paint) -> Self {
+        let mixed = |below: f32| lightness * alpha + below * (1.0 - alpha);
+        Self(mixed(self.0), mixed(self.1))
+    }
+}
+
+#[derive(Clone)]
+pub struct Setting {
+    ink: Shades,
+    ground: Shades,
+    font_pixels: f32,
+    pub font: Font,
+    /// How far the element may begin from the left of the page's text, and its first line from there.
+    left: f32,
+    indent: f32,
+    /// It has left the place that the flow of text gives it.
+    pub is_moved: bool,
+    is_behind: bool,
+    /// It or an ancestor has a background, which what is behind the text would lie under.
+    is_on_ground: bool,
+    /// It keeps room for a placed child, as the footers of EDGAR's pages do.
+    is_frame: bool,
+    /// The style or element that may hide all text here.
+    hiding: Option<Rc<str>>,
+}
+
+impl Default for Setting {
+    fn default() -> Self {
+        Self {
+            ink: Shades::BLACK,
+            ground: Shades::WHITE,
+            font_pixels: USUAL_FONT_PIXELS,
+            font: Font::Usual,
+            left: 0.0,
+            indent: 0.0,
+            is_moved: false,
+            is_behind: false,
+            is_on_ground: false,
+            is_frame: false,
+            hiding: None,
+        }
+    }
+}
+
+/// How an element is laid out, unless its styles say otherwise.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Shape {
+    Inline,
+    Block,
+    /// A table or a part of one, which grows with its text.
+    Table,
+}
+
+impl Setting {
+    /// The setting of a child with these styles.
+    pub fn styled(&self, styles: &[Style], shape: Shape, is_alone: bool) -> Self {
+        let ground = possible(styles, self.ground, Shades::or, |effect| match effect {
+            Effect::Ground(paint) => Some(self.ground.under(*paint)),
+            _ => None,
+        });
+        let ink = possible(styles, self.ink, Shades::or, |effect| match effect {
+            Effect::Ink((_, 0.0)) => Some(self.ink),
+            Effect::Ink(paint) => Some(ground.under(*paint)),
+            _ => None,
+        });
+        let font_pixels = possible(styles, self.font_pixels, f32::min, |effect| match effect {
+            Effect::FontSize { pixels, of_parent } => Some(pixels + of_parent * self.font_pixels),
+            _ => None,
+        });
+        let font = possible(
+            styles,
+            self.font,
+            |_, later| later,
+            |effect| match effect {
+                Effect::Font(font) => Some(*font),
+                _ => None,
+            },
+        );
+        let indent =
+            possible(styles, if shape == Shape::Table { 0.0 } else { self.indent }, f32::min, |effect| {
+                match effect {
+                    Effect::Indent(pixels) if shape != Shape::Inline => Some(*pixels),
+                    _ => None,
+                }
+            });
+        let mut own = Self { ink, ground, font_pixels, font, indent, ..self.clone() };
+        own.place(styles, shape, self.is_frame && is_alone);
+        own
+    }
+
+    fn place(&mut self, styles: &[Style], shape: Shape, is_framed: bool) {
+        let has = |effect| styles.iter().any(|it| it.effect == effect);
+        let (is_placed, is_relative) = (has(Effect::Placed), has(Effect::Relative));
+        let is_cut = has(Effect::Clips) && shape != Shape::Table;
+        let (mut margin, mut padding, mut offset) = (None::<f32>, None::<f32>, None::<f32>);
+        let lower =
+            |least: &mut Option<f32>, pixels: f32| *least = Some(least.map_or(pixels, |it| it.min(pixels)));
+        self.is_moved |= is_placed && !is_framed;
+        let has_room = |it: &Style| matches!(it.effect, Effect::Height(pixels) if pixels > USUAL_FONT_PIXELS);
+        self.is_frame = is_relative && styles.iter().any(has_room);
+        for Style { effect, written, .. } in styles {
+            let (mut moves, mut hides) = (false, false);
+            match *effect {
+                Effect::Hides => hides = true,
+                Effect::Unknown => (moves, hides) = (true, true),
+                Effect::Width(pixels) => {
+                    hides = is_cut && (pixels < LEAST_CLIPPED_PIXELS || has(Effect::Unwrapped))
+                }
+                Effect::Height(_) => hides = is_cut,
+                Effect::Indent(pixels) => hides = has(Effect::Clips) && pixels > MARGIN_PIXELS,
+                Effect::Level(level) if is_placed || is_relative => {
+                    self.is_behind = level < 0.0;
+                    hides = self.is_behind && (is_placed || self.is_moved || self.is_on_ground);
+                }
+                Effect::LeftPadding(pixels) => lower(&mut padding, pixels),
+                Effect::Margin(side, pixels) => {
+                    // A block that reaches sideways has no neighbour there to cover.
+                    let is_upright = matches!(side, Side::Top | Side::Bottom);
+                    moves = pixels < -COVERING_PIXELS && is_upright != (shape == Shape::Inline);
+                    hides = is_upright && pixels < -MARGIN_PIXELS;
+                    if side == Side::Left {
+                        lower(&mut margin, pixels);
+                    }
+                }
+                Effect::Offset(side, pixels) if is_placed || is_relative => {
+                    moves = pixels.abs() > COVERING_PIXELS;
+                    match side {
+                        Side::Left => lower(&mut offset, pixels),
+                        Side::Right if is_relative => lower(&mut offset, -pixels),
+                        Side::Top => hides = pixels < -MARGIN_PIXELS,
+                        Side::Right | Side::Bottom => {
+                            hides = !(-MARGIN_PIXELS..FURTHEST_PIXELS).contains(&pixels)
+                        }
+                    }
+                }
+                _ => {}
+            }
+            self.is_moved |= moves;
+            if hides {
+                self.hide(written.clone());
+            }
+        }
+        self.is_on_ground |= has(Effect::Opaque);
+        self.left += [margin, padding, offset].into_iter().flatten().sum::<f32>();
+    }
+
+    pub fn hide(&mut self, cause: Rc<str>) {
+        self.hiding.get_or_insert(cause);
+    }
+
+    /// Whether something opaque here may lie over text.
+    pub fn may_cover(&self) -> bool {
+        self.is_moved && !self.is_behind
+    }
+
+    /// Why text here is not known to be seen.
+    pub fn doubt(&self) -> Option<String> {
+        let contrast = (self.ink.0 - self.ground.1).max(self.ground.0 - self.ink.1);
+        Some(match &self.hiding {
+            Some(cause) => format!("`{cause}`"),
+            None if contrast < LEAST_CONTRAST => "a colour like its background's".into(),
+            None if self.font_pixels < LEAST_FONT_PIXELS => "a tiny size".into(),
+            None if self.left + self.indent.min(0.0) < -MARGIN_PIXELS => "a place off the page".into(),
+            None => return None,
+        })
+    }
+}
+
+/// All the values that the styles may give a property, joined. Without a sure one, it may keep the `inherited` value.
+fn possible<T: Copy>(
+    styles: &[Style],
+    inherited: T,
+    join: fn(T, T) -> T,
+    value: impl Fn(&Effect) -> Option<T>,
+) -> T {
+    let given = || styles.iter().filter_map(|style| Some((style, value(&style.effect)?)));
+    let surest = given().filter(|(style, _)| style.is_sure).map(|(style, _)| style.rank).max();
+    let values = given().filter(|(style, _)| Some(style.rank) >= surest).map(|(_, value)| value);
+    surest.is_none().then_some(inherited).into_iter().chain(values).reduce(join).unwrap_or(inherited)
+}

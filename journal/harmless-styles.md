@@ -1,0 +1,43 @@
+# Import takes only styles that it knows
+
+## The problem
+
+Import refused a page if it predicted that a browser would hide some text. It had its own nesting of HTML, its own selectors, and a list of ways to hide.
+Each tester found another way: `right:9999px`, a translation, SVG's `fill`, white ink carried over by an unclosed `<font>`. A list of ways to hide can't be finished, since CSS grows.
+The home-made selectors also joined two words under a rule with `>`.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Add each new way to the list | Three rounds had done so. Not tried again |
+| Refuse every light ink and dark background, with no tree | Not built. It would refuse a table's white header on navy, which Word, Google Docs and EDGAR all write |
+| The whole cascade, with specificity and layers | Not built. That is predicting again, and a mistake in it shows hidden text |
+| **A list of what is harmless, on html5ever's tree and Servo's selectors** | Chosen. An unknown property or value refuses the page by name. All of a sheet's rules that reach an element count, so none need win |
+
+The layout still runs on html5gum's tokens, because XML must keep its order and its empty elements. The tree is built from the tokens' numbers, which is how the two meet.
+
+## Figures
+
+The pages are the HTML files under 6 MB in the repositories of edgartools (EDGAR filings and SEC pages) and CKEditor 4 (pastes from Word, LibreOffice and Google Docs). Every other file was used for tuning, and the rest are below.
+
+| Pages that load | Of | 0.5.0 | Now |
+| --- | --- | --- | --- |
+| EDGAR | 196 | 73 | 104 |
+| The same, less those with a sheet in another file | 123 | 73 | 104 |
+| Word, LibreOffice and Google Docs | 131 | 121 | 120 |
+
+Four pages that 0.5.0 took were refused. One has a picture behind its text. Three had harmless styles that the list lacked (`border-image: initial`, a stroke of no width, `text-line-through`). Those were added after this count.
+Most of the gain is from leaving out inline XBRL's hidden header, and from taking a logo that is alone in a footer's frame.
+Of the refusals that I opened, most were right: companies put white or tiny text behind their logos and charts. A placed picture is still refused even where it covers nothing, since only a layout could tell.
+
+1,936 Supreme Court opinions from CourtListener give the same text as before.
+
+## Wrong guesses, and costs
+
+- The review expected 650 lines fewer. The folder grew from 1,725 to 2,068 lines, with Word's run properties, fonts of signs and XML's footnotes. A list of the harmless is no shorter than a list of the harmful, if it must take EDGAR's pages.
+- A negative `z-index` looked sure to hide. One publisher gives it to every page's header, which nothing overlaps.
+- Zero-width spaces fill EDGAR's hidden cells, and had counted as text.
+- html5ever's time grows with the square of the depth, so depth and nodes are bounded.
+- Two inputs left the tests. They hid text only when read as XHTML, with a `div` inside a `p`. A page is now read as HTML.
+- The tree costs time. It was not timed in a release build.
