@@ -18,11 +18,11 @@ mod words;
 mod written;
 
 pub use matching::Places;
-pub use name::{CaseName, Likeness, NameWord, Sameness};
+pub use name::{CaseName, Likeness, NameWord, Naming, Sameness};
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
-    Authorities, Citing, Condition, Connector, FieldName, FieldQuery, Fielded, Manner, Pattern, Problem,
-    Query, QueryError, Reach, Slot, Syntax, Term, TermId, Tester, citations_in,
+    Authorities, Citing, Condition, Connector, FieldName, FieldQuery, Fielded, Manner, Meaning, Pattern,
+    Problem, Query, QueryError, Reach, Reference, Slot, Syntax, Term, TermId, Tester, citations_in,
 };
 pub use snippet::{Part, Passage, Snippet, Snippets, snippet};
 pub use statistics::Statistics;

@@ -1,5 +1,11 @@
 //! The case that a query names, and how much a title is like that name.
 
+mod naming;
+mod party;
+
+pub use naming::Naming;
+pub(crate) use naming::{Form, Spoken};
+pub(crate) use party::{Kind, Party, PartyWord, spellings_of};
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -1,5 +1,13 @@
 //! The citations that a query asks for, which the legal ranking looks up and puts first.
 
+mod meaning;
+mod name_patterns;
+mod references;
+
+pub use meaning::Meaning;
+use references::Mentions;
+pub use references::Reference;
+
 use super::{
     Condition, Manner, Pattern, Query, Syntax,
     lexer::Token,
@@ -10,6 +18,7 @@ use super::{
 use crate::{
     CaseName,
     citations::{self, Role},
+    written::Written,
 };
 
 /// Each citation costs a look-up in every segment. A pasted paragraph seldom has more.
@@ -20,6 +29,8 @@ const MOST_LOOKED_UP: usize = 32;
 pub struct Authorities {
     /// Finds a text that has one of the citations, quoted ones too. Nothing, if the query cites nothing.
     pub cited: Option<Query>,
+    /// Those that are of cases.
+    pub references: Vec<Reference>,
     pub citing: Citing,
     /// The first case that it names.
     pub name: Option<CaseName>,
@@ -74,7 +85,10 @@ impl Authorities {
             _ => Citing::Some(query.requiring_one_of(&patterns)),
         };
         let is_grouping = |token: &Token| matches!(token, Token::Open | Token::Close);
+        let start = |citation: &str| citation.as_ptr().addr() - text.as_ptr().addr();
+        let places = written.iter().take(MOST_LOOKED_UP).map(|it| start(it)..start(it) + it.len());
         Self {
+            references: Mentions::of(text, &Vec::from_iter(places)).references,
             name: name_beside(text, &written),
             cited: Query::of_citations(&written),
             citing,
@@ -112,8 +126,12 @@ fn unquoted_citations(token: &Token) -> &[Phrase] {
 
 /// The citations in a short text, as it writes them.
 pub fn citations_in(text: &str) -> Vec<&str> {
-    let words = Terms::default().read(text, 0..text.len()).unwrap_or_default();
-    citations::places(&words).into_iter().map(|place| &text[place]).collect()
+    citations::places(&written_words(text)).into_iter().map(|place| &text[place]).collect()
+}
+
+/// Nothing, if it has more than a query may.
+pub(crate) fn written_words(text: &str) -> Vec<Written<'_>> {
+    Terms::default().read(text, 0..text.len()).unwrap_or_default()
 }
 
 /// Whether every text that meets the condition has one of the patterns.

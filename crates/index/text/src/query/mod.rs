@@ -23,7 +23,8 @@ use std::convert::Infallible;
 use serde::{Deserialize, Serialize};
 use tidemark_core::limits::MAX_QUERY_TEXT_BYTES;
 
-pub use authorities::{Authorities, Citing, citations_in};
+pub(crate) use authorities::written_words;
+pub use authorities::{Authorities, Citing, Meaning, Reference, citations_in};
 
 pub use error::{Problem, QueryError};
 pub use fields::{FieldName, FieldQuery, Fielded};

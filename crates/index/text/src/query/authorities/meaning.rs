@@ -1,0 +1,156 @@
+//! What a query of plain words matches when it is counted, sorted or followed.
+//!
+//! Any one word is a match, and a ranking buries the filings that share only `v` or `when`. A count or a list cannot. So
+//! there a case's name is one item, the pages and year of its citation are none, and the words of a question match nothing.
+
+use std::ops::Range;
+
+use foldhash::HashSet;
+
+use super::{
+    name_patterns::{NamePatterns, within},
+    references::{Mentions, Reference},
+};
+use crate::{
+    Condition, Pattern, Query, Syntax, TermId,
+    name::Spoken,
+    query::{
+        lexer::Token,
+        reading::{self, Reading},
+        terms::Terms,
+        written_words,
+    },
+};
+
+/// From the first telling word of a name's second party to the volume of its citation.
+const WORDS_TO_CITATION: u32 = 6;
+
+pub struct Meaning {
+    /// It scores each filing as the query does.
+    pub query: Query,
+    /// Finds the titles of the cases that are named with no citation.
+    pub titles: Option<Query>,
+}
+
+impl Meaning {
+    /// `query` is what `text` was parsed to. Nothing, if it matches just the same.
+    ///
+    /// The words of a question are left out beside a case, and in a search that `is_followed`.
+    pub fn of(text: &str, syntax: Syntax, query: &Query, is_followed: bool) -> Option<Self> {
+        if query.binds || (syntax == Syntax::Plain && !is_followed) {
+            return None;
+        }
+        let (Mentions { words, references, names }, cases) = match syntax {
+            Syntax::Legal => read_cases(text)?,
+            Syntax::Plain => {
+                let words = Spoken::all_of(text);
+                (Mentions { words, references: Vec::new(), names: Vec::new() }, Vec::new())
+            }
+        };
+        if cases.is_empty() && !is_followed {
+            return None;
+        }
+        let is_idle = |word: &&Spoken<'_>| {
+            word.is_empty_word(text) || cases.iter().any(|place| place.contains(&word.place.start))
+        };
+        let (idle, others): (Vec<_>, Vec<_>) = words.iter().partition(is_idle);
+        if idle.is_empty() || (others.is_empty() && cases.is_empty()) {
+            return None;
+        }
+        let mut items = query.items_without(&query.idle_terms(text, &idle));
+        let mut meant = Query { binds: others.is_empty(), ..query.clone() };
+        let mut patterns = NamePatterns::new(&mut meant.terms);
+        items.extend(names.iter().map(|name| Condition::Has(patterns.name(name, false))));
+        for same_case in references.chunk_by(|one, next| one.name == next.name) {
+            items.extend(named_without_citation(same_case, &mut patterns));
+        }
+        meant.condition = Some(Condition::Any(items));
+
+        let mut titles = Query { binds: true, ..Query::default() };
+        let mut patterns = NamePatterns::new(&mut titles.terms);
+        let each = names.iter().map(|name| Condition::Has(patterns.name(name, true)));
+        titles.condition = Some(Condition::Any(each.collect()));
+        titles.terms.iter_mut().for_each(|term| term.repeats = 1);
+        Some(Self { query: meant, titles: (!names.is_empty()).then_some(titles) })
+    }
+}
+
+/// What the text mentions, and the places of its cases with all that goes with them.
+fn read_cases(text: &str) -> Option<(Mentions<'_>, Vec<Range<usize>>)> {
+    let Reading { tokens, .. } = reading::read(text, Terms::default()).ok()?;
+    let citations = tokens.iter().flat_map(|(_, token)| super::unquoted_citations(token));
+    let mentions = Mentions::of(text, &Vec::from_iter(citations.map(|phrase| phrase.place.clone())));
+    let Mentions { words, references, names } = &mentions;
+    let named = names.iter().chain(references.iter().flat_map(|it| &it.name));
+    let mut places = Vec::from_iter(named.map(|name| name.place.clone()));
+    for (_, token) in &tokens {
+        let Token::Cited(cited) = token else { continue };
+        if references.iter().any(|reference| cited.place.contains(&reference.place.start)) {
+            // A short name goes with it too, as in `Miranda, 384 U.S. 436`.
+            let before = &words[..words.partition_point(|word| word.place.start < cited.place.start)];
+            let has_comma = text[..cited.place.start].trim_end_matches([' ', '{']).ends_with(',');
+            let short_name = before.iter().rev().take_while(|word| has_comma && word.has_capital()).last();
+            places.push(short_name.map_or(cited.place.start, |word| word.place.start)..cited.place.end);
+        }
+    }
+    Some((mentions, places))
+}
+
+/// That a text names the case of these parallel citations, and not a namesake in another volume of their reporters.
+fn named_without_citation(references: &[Reference], patterns: &mut NamePatterns<'_>) -> Option<Condition> {
+    let name = patterns.name(references[0].name.as_ref()?, false);
+    let (mut volumes, mut reporters) = (Vec::new(), Vec::new());
+    for Reference { citation, .. } in references {
+        let words = Spoken::all_of(citation);
+        let [volume, reporter @ .., _] = &words[..] else { continue };
+        volumes.push(volume.text.clone());
+        reporters.push(Vec::from_iter(reporter.iter().map(|word| &*word.text)).join(" "));
+    }
+    let beside = |other: Pattern, words: u32| {
+        Condition::Has(Pattern::Chain(vec![name.clone(), other], vec![within(words, true)]))
+    };
+    let in_own_volume = beside(patterns.any_of(&volumes), WORDS_TO_CITATION);
+    let in_no_volume = Condition::Not(Box::new(beside(patterns.any_of(&reporters), WORDS_TO_CITATION + 1)));
+    Some(Condition::All(vec![Condition::Has(name), Condition::Any(vec![in_own_volume, in_no_volume])]))
+}
+
+impl Query {
+    /// The terms that only these words of the text have, with their plurals.
+    fn idle_terms(&self, text: &str, idle: &[&Spoken<'_>]) -> HashSet<TermId> {
+        let (mut idle_words, mut others) = (HashSet::default(), HashSet::default());
+        for word in written_words(text) {
+            let is_idle = idle.iter().any(|it| it.place.contains(&word.place.start));
+            if is_idle { &mut idle_words } else { &mut others }.insert(word.text);
+        }
+        let is_idle = |id: TermId| {
+            let term = &self.terms[id];
+            term.group.is_none() && idle_words.contains(&term.text) && !others.contains(&term.text)
+        };
+        let forms = self.forms.iter().filter(|form| is_idle(form.written)).map(|form| form.added);
+        let forms = forms.filter(|&id| !others.contains(&self.terms[id].text));
+        (0..self.terms.len()).filter(|&id| is_idle(id)).chain(forms).collect()
+    }
+
+    /// The items of a query of plain words, of which any one is a match, less those that have only `idle` terms.
+    fn items_without(&self, idle: &HashSet<TermId>) -> Vec<Condition> {
+        fn is_idle(pattern: &Pattern, idle: &HashSet<TermId>) -> bool {
+            match pattern {
+                Pattern::Phrase(terms) => terms.iter().all(|id| idle.contains(id)),
+                Pattern::Spelled(slots) => {
+                    slots.iter().flat_map(|slot| &slot.spellings[0]).all(|id| idle.contains(id))
+                }
+                Pattern::Either(forms) => is_idle(&forms[0], idle),
+                Pattern::Chain(..) => false,
+            }
+        }
+        let (mut items, mut waiting) = (Vec::new(), Vec::from_iter(self.clone().binding().condition));
+        while let Some(condition) = waiting.pop() {
+            match condition {
+                Condition::Any(parts) => waiting.extend(parts),
+                Condition::Has(pattern) if is_idle(&pattern, idle) => {}
+                item => items.push(item),
+            }
+        }
+        items
+    }
+}

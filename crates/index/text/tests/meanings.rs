@@ -1,0 +1,218 @@
+//! Counted, sorted or followed, a name or a citation means its case, and the words of a question mean nothing.
+
+use tidemark_text::{Authorities, Manner, Meaning, Query, Reference, Syntax};
+
+fn meaning(text: &str, plurals: bool, is_followed: bool) -> (Query, Option<Query>, String) {
+    let manner = Manner { plurals, ..Manner::default() };
+    let (query, understood) = Query::understand_as(text, Syntax::Legal, manner).unwrap();
+    match Meaning::of(text, Syntax::Legal, &query, is_followed) {
+        Some(Meaning { query, titles }) => (query, titles, understood),
+        None => (query, None, understood),
+    }
+}
+
+/// Each list has texts with ` | ` between them. What is understood must match the same.
+fn assert_matches(cases: &[(&str, &str, &str)], is_followed: bool) {
+    for (&(text, matching, others), plurals) in cases.iter().flat_map(|case| [(case, false), (case, true)]) {
+        let (query, _, understood) = meaning(text, plurals, is_followed);
+        for query in [query, meaning(&understood, plurals, is_followed).0] {
+            for filing in matching.split(" | ") {
+                assert!(query.matches(filing), "{text} misses {filing}");
+            }
+            for filing in others.split(" | ") {
+                assert!(!query.matches(filing), "{text} finds {filing}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_name_matches_only_where_both_parties_stand_beside_a_versus() {
+    let miranda = "Miranda v. Arizona | MIRANDA, Petitioner, vs. STATE OF ARIZONA | Miranda v. *437 Ariz.";
+    let others = "Doe v. Roe | Miranda left Arizona | Smith v. Arizona | Arizona v. Miranda | Miranda v. Ohio; Doe v. Arizona";
+    let cases = [
+        ("Miranda v. Arizona", miranda, others),
+        ("miranda v arizona", miranda, others),
+        ("MIRANDA V. ARIZONA (1966)", miranda, "In 1966 | Doe v. Roe"),
+        ("What is Miranda v. Arizona Fifth Amendment", miranda, "What is it? | Doe v. Roe"),
+        (
+            "Brown v. Board of Education",
+            "Brown v. Bd. of Educ. | Brown et al. v. Board of Ed.",
+            "Brown v. Board of Trade",
+        ),
+        ("brown v. board of education segregation", "Brown v. Board of Education", "the board of education"),
+        ("Massachusetts v. Environmental Protection Agency", "Massachusetts v. EPA", "Michigan v. EPA"),
+        (
+            "NLRB v. Gissel",
+            "National Labor Relations Board v. Gissel Packing Co. | N.L.R.B. v. Gissel",
+            "NLRB v. Katz",
+        ),
+        ("Chevron v. NRDC", "Chevron U.S.A. Inc. v. Natural Resources Defense Council", "Chevron v. Huson"),
+        (
+            "Vullo v. National Rifle Association",
+            "Vullo v. NRA | Vullo v. Nat'l Rifle Ass'n",
+            "Vullo v. National Bank",
+        ),
+        (
+            "Youngstown v. Sawyer",
+            "Youngstown Sheet & Tube Co. v. Sawyer",
+            "Youngstown said so in Doe v. Sawyer",
+        ),
+        ("New York Times Co. v. United States", "N.Y. Times v. U.S.", "New York v. United States"),
+        (
+            "New York v. United States",
+            "State of New York v. United States",
+            "New York Times Co. v. United States",
+        ),
+        (
+            "Standard Oil Co. v. United States",
+            "Standard Oil Co. of America v. U.S.",
+            "Sinclair Oil Co. v. United States",
+        ),
+        (
+            "U.S. v. O'Brien",
+            "United States v. O'Brien | UNITED STATES OF AMERICA v. OBRIEN",
+            "United States v. O'Neil",
+        ),
+        (
+            "Norfolk & Western R. Co. v. Ayers",
+            "Norfolk & W. Ry. v. Ayers",
+            "Norfolk & Western R. Co. v. Liepelt",
+        ),
+        ("R. A. V. v. St. Paul", "R.A.V. v. City of St. Paul", "Doe v. St. Paul"),
+        ("May v. Anderson", "May v. Anderson", "It may be so, as in Doe v. Anderson"),
+        ("State v. Venn", "State v. Venn", "People v. Venn | State v. Doe"),
+        ("In re Gault", "Application of Gault | Gault, supra", "In re Winship | Mr. Gault said so"),
+        ("Ex parte Young", "Ex parte Young", "an ex parte order for a young man"),
+        ("The Prize Cases", "See Prize Cases", "the prize in such cases"),
+        ("Roe v. Wade; Doe v. Bolton", "Roe v. Wade | Doe v. Bolton", "Roe v. Bolton"),
+        ("Katz v. United States wiretap", "Katz v. United States | A wiretap", "United States v. Katz"),
+    ];
+    assert_matches(&cases, false);
+    assert_matches(&cases, true);
+}
+
+#[test]
+fn a_full_citation_matches_its_citation_and_its_name_but_no_namesake() {
+    let matching =
+        "See 508 U. S. 223 | Smith v. United States, supra | Smith v. United States, 508 U.S., at 230";
+    let others = "In 1993, at 229 | Doe v. Roe, 508 U.S. 1 | Smith v. United States, 507 U.S. 197 (1993)";
+    assert_matches(
+        &[
+            ("Smith v. United States, 508 U.S. 223, 229 (1993)", matching, others),
+            ("See Smith v. United States,508 U.S. 223", matching, others),
+            ("Smith, 508 U.S. 223 (1993)", "See 508 U.S. 223", "Mr. Smith, in 1993"),
+            (
+                "Roe v. Wade, 410 U.S. 113, 93 S. Ct. 705 (1973)",
+                "93 S.Ct. 705 | Roe v. Wade",
+                "Doe v. Roe (1973)",
+            ),
+        ],
+        false,
+    );
+}
+
+#[test]
+fn the_words_of_a_question_are_no_match_when_it_is_followed() {
+    assert_matches(
+        &[
+            ("when does a warrant expire?", "The warrant | It will expire", "When does a man sleep?"),
+            ("Doesn't the WHO advise in May", "WHO said | May 1", "It doesn't, in the end"),
+            ("can a will be revoked", "His will", "It can be"),
+            ("federal versus state law", "state", "Doe versus Roe"),
+            ("to be or not to be", "to", "that is the question"),
+        ],
+        true,
+    );
+    let question = Query::parse("when does it expire", Syntax::Plain).unwrap();
+    let meant = Meaning::of("when does it expire", Syntax::Plain, &question, true).unwrap().query;
+    assert!(meant.matches("expire") && !meant.matches("when it does"));
+}
+
+#[test]
+fn other_queries_match_as_they_always_do() {
+    for text in [
+        "when does a warrant expire",
+        "Title V permits",
+        "an ex parte order as a matter of law",
+        "the 42 U.S.C. § 1983 claim",
+        "\"Roe v. Wade\" the",
+        "privacy NOT Roe v. Wade",
+    ] {
+        let query = Query::parse(text, Syntax::Legal).unwrap();
+        assert!(Meaning::of(text, Syntax::Legal, &query, false).is_none(), "{text}");
+    }
+}
+
+#[test]
+fn a_name_alone_finds_the_titles_of_its_case() {
+    for (text, title, is_the_case) in [
+        ("Strickland v. Washington", "Strickland, Warden v. Washington", true),
+        ("Gideon v. Wainwright", "Gideon, Clarence Earl v. Louie L. Wainwright", true),
+        ("Dobbs v. Jackson", "Dobbs v. Zant", false),
+        ("Smith v. United States", "Smith Barney Co. v. United States", false),
+        ("In re Gault", "In re Gerald Gault", true),
+    ] {
+        assert_eq!(meaning(text, true, false).1.unwrap().matches(title), is_the_case, "{text}");
+    }
+    assert!(meaning("Roe v. Wade, 410 U.S. 113", true, false).1.is_none());
+}
+
+fn references(text: &str) -> Vec<Reference> {
+    Authorities::of(text, &Query::parse(text, Syntax::Legal).unwrap()).references
+}
+
+#[test]
+fn only_a_reporters_first_page_is_a_citation_of_a_case() {
+    let text = "384 U.S. 436; 925 F.3d 1339; 2019 WL 123456; 12 N.J. Super. 5; 5 U.S. (1 Cranch) 137; 42 U.S.C. § 1983; \
+                28 USC 1331; 73 Harv. L. Rev. 1; 80 Yale L.J. 5; 85 Fed. Reg. 12,345; 78 Stat. 241; 384 U.S. at 444; \
+                No. 1:20-cv-00417; 20-cv-417; Rule 11";
+    assert_eq!(
+        Vec::from_iter(references(text).into_iter().map(|it| it.citation)),
+        ["384 U.S. 436", "925 F.3d 1339", "2019 WL 123456", "12 N.J. Super. 5", "5 U.S. (1 Cranch) 137"]
+    );
+}
+
+#[test]
+fn a_name_differs_from_a_title_only_if_a_party_does() {
+    for (text, title, may_be) in [
+        ("Smith v. Jones, 384 U.S. 436 (1966)", "Miranda v. Arizona", false),
+        ("Smith v. Arizona, 384 U.S. 436", "Miranda v. Arizona", false),
+        ("miranda v. california 384 us 436", "Miranda v. Arizona", false),
+        ("waiver AND \"Roe v. Wade, 384 U.S. 436\"", "Doe v. Wade", false),
+        ("384 U.S. 436, In re Gault", "Miranda v. Arizona", false),
+        ("Acme Oil Co. v. United States, 1 U.S. 1", "Venn Oil Co. v. United States", false),
+        ("United States v. Smith, 1 U.S. 1, 2 S. Ct. 2", "United States v. Jones", false),
+        ("Arizona v. Mirenda, 384 U.S. 436", "Miranda v. Arizona", true),
+        ("Labor Board v. Gissel Co., 395 U.S. 575", "NLRB v. Gissel Packing Co.", true),
+        ("Railroad Co. v. Tompkins, 304 U.S. 64", "Erie R. Co. v. Tompkins", true),
+        ("Erie R. Co. v. Tompkins, 304 U.S. 64", "Railroad Company v. Tompkins", true),
+        ("Gault v. Arizona, 387 U.S. 1", "In re Gault", true),
+        ("The Prize Cases, 67 U.S. 635", "The Brig Amy Warwick", true),
+        ("Miranda v. Arizona, 384 U.S. 436", "", true),
+    ] {
+        let all = references(text);
+        assert!(!all.is_empty(), "{text}");
+        assert!(all.iter().all(|it| it.name.as_ref().unwrap().may_be(title) == may_be), "{text}");
+    }
+    assert!(references("Roe v. Wade; see also 384 U.S. 436")[0].name.is_none());
+}
+
+proptest::proptest! {
+    #[test]
+    fn any_pieces_of_names_are_read_without_a_panic(
+        pieces in proptest::collection::vec(
+            proptest::sample::select(&[
+                "Roe", "v.", " v. ", "V", " ", ", ", "U. S.", " 410 U.S. 113", "(", ")", "(1973)", "In re ", "The ", "of ", "Co.",
+                "é", "契約", "'", "-\n", "O'", "State", "&", ";", "[t]",
+            ][..]),
+            0..16,
+        ),
+    ) {
+        let text = pieces.concat();
+        if let Ok(query) = Query::parse(&text, Syntax::Legal) {
+            Meaning::of(&text, Syntax::Legal, &query, true).inspect(|it| _ = it.query.matches(&text));
+            references(&text).iter().flat_map(|it| &it.name).for_each(|name| _ = name.may_be(&text));
+        }
+    }
+}
