@@ -4,7 +4,7 @@ from tidemark import TidemarkError
 from tidemark._calls import Calls
 
 
-def erasure(number, began, phase, state="erased", doubted_holds=(), spared=()):
+def erasure(number, began, phase, state="erased", doubted_holds=(), withheld=()):
     nodes, holds = [{"state": state}], [{"id": id} for id in doubted_holds]
     return {
         "number": number,
@@ -12,11 +12,12 @@ def erasure(number, began, phase, state="erased", doubted_holds=(), spared=()):
         "phase": phase,
         "nodes": nodes,
         "doubted_holds": holds,
-        "spared": spared,
+        "withheld": None if withheld is None else len(withheld),
+        "withheld_ids": withheld or [],
     }
 
 
-def wait_through(*answers):
+def wait_through(*answers, **options):
     """Waits for an erasure while the cluster gives the erasures with these arguments in turn."""
     remaining = [erasure(*answer) for answer in answers]
 
@@ -27,7 +28,7 @@ def wait_through(*answers):
 
         _change = send
 
-    list(Scripted(None, None).erase(wait=True))
+    list(Scripted(None, None).erase(wait=True, **options))
     assert not remaining
 
 
@@ -51,6 +52,16 @@ def test_a_wait_fails_and_names_the_holds_that_keep_an_old_codebook():
         wait_through((2, "noon", "finished", "waiting", ["a-matter"]))
 
 
-def test_a_wait_fails_and_names_the_filings_whose_vectors_were_spared():
-    with pytest.raises(TidemarkError, match="a-motion"):
-        wait_through((2, "noon", "finished", "erased", [], ["a-motion"]))
+@pytest.mark.parametrize(
+    ("while_cleaning", "at_the_end", "message"),
+    [(None, ["a-motion"], "a-motion"), (["a-motion"], [], "a-motion"), ([], None, "without a ready replica")],
+)
+def test_a_wait_fails_if_withheld_filings_may_be_stored_unless_they_are_to_be_kept(while_cleaning, at_the_end, message):
+    answers = [
+        (2, "noon", "deleting", "erased", [], None),
+        (2, "noon", "cleaning", "erased", [], while_cleaning),
+        (2, "noon", "finished", "erased", [], at_the_end),
+    ]
+    with pytest.raises(TidemarkError, match=message):
+        wait_through(*answers)
+    wait_through(*answers, keep_withheld=True)

@@ -422,21 +422,22 @@ class Calls:
         """The holds that `erase` would end, because they keep sealed content."""
         return [Hold.from_json(hold) for hold in (yield from self.send("GET", "/v1/erasures/holds"))["holds"]]
 
-    def erase(self, *, wait: bool = False, timeout: timedelta | None = None) -> Call[Json]:
+    def erase(self, *, wait: bool = False, timeout: timedelta | None = None, keep_withheld: bool = False) -> Call[Json]:
         """Begins to remove all that is sealed from every node's files, and ends the holds that keep any.
 
         With `wait`, returns once every node that is up has done so. The result names those that are away.
+        No erasure removes a withheld filing, so a wait raises if any is stored, unless `keep_withheld`.
         """
         erasure = yield from self._change("keyword", "POST", "/v1/erasures")
-        return (yield from self._await_erasure(erasure, timeout)) if wait else erasure
+        return (yield from self._await_erasure(erasure, timeout, keep_withheld)) if wait else erasure
 
-    def erasure(self, *, wait: bool = False, timeout: timedelta | None = None) -> Call[Json]:
+    def erasure(self, *, wait: bool = False, timeout: timedelta | None = None, keep_withheld: bool = False) -> Call[Json]:
         """The latest erasure, with each node's state. A wait past `timeout` raises; the erasure goes on."""
         erasure = yield from self.send("GET", "/v1/erasures/latest")
-        return (yield from self._await_erasure(erasure, timeout)) if wait else erasure
+        return (yield from self._await_erasure(erasure, timeout, keep_withheld)) if wait else erasure
 
-    def _await_erasure(self, erasure: Json, timeout: timedelta | None) -> Call[Json]:
-        began = time.monotonic()
+    def _await_erasure(self, erasure: Json, timeout: timedelta | None, keep_withheld: bool) -> Call[Json]:
+        began, most_withheld = time.monotonic(), erasure
         while erasure["phase"] != "finished" or any(
             node["state"] not in ("erased", "away") for node in erasure["nodes"]
         ):
@@ -455,10 +456,16 @@ class Calls:
             if not is_same and latest["number"] <= erasure["number"]:
                 raise TidemarkError(f"a forced recovery has lost erasure {erasure['number']}; erase again")
             erasure = latest
-        if erasure.get("spared"):
+            # A withheld row that is replaced meanwhile may stay in a cleaned file, and is soon no longer counted.
+            most_withheld = max(erasure, most_withheld, key=lambda it: it["withheld"] or 0)
+        if most_withheld["withheld"] and not keep_withheld:
             raise TidemarkError(
-                "all is erased but some vectors that came after their filings' veils. "
-                f"If no correction of these is on its way, erase again: {erasure['spared']}"
+                f"all that was sealed is erased, but {most_withheld['withheld']} withheld filings are stored. "
+                f"Seal them and erase again, or pass `keep_withheld=True`: {most_withheld['withheld_ids']}"
+            )
+        if erasure["withheld"] is None and not keep_withheld:
+            raise TidemarkError(
+                "the erasure has finished, but a partition without a ready replica may store withheld filings"
             )
         return erasure
 

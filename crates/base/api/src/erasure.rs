@@ -23,9 +23,14 @@ pub struct Erasure {
     /// shards are `waiting` until they are released.
     #[serde(default)]
     pub doubted_holds: Vec<Hold>,
-    /// Once it has finished: up to 100 veiled filings whose vectors it has left, since they came after the veil and may be a
-    /// correction's. The next erasure removes them, unless a public text has come by then.
+    /// How many filings it leaves stored because they are withheld, and not sealed. Null until the phase is `cleaning`, and
+    /// while a partition can't say.
     #[serde(default)]
+    pub withheld: Option<u64>,
+    /// The ids of up to 100 of them.
+    #[serde(default)]
+    pub withheld_ids: Vec<String>,
+    #[serde(skip)]
     pub spared: Vec<String>,
     /// Every node, as it answered just now. Empty until the phase is `cleaning`.
     pub nodes: Vec<ErasureNode>,

@@ -25,6 +25,7 @@ pub mod stored;
 mod time;
 mod token_bits;
 pub mod unstored;
+mod upgrade;
 mod vector_mark;
 mod veil;
 mod view;

@@ -148,8 +148,7 @@ calls! {
     416 Search: ReadPassages => Vec<Option<Passages>>;
     419 Bulk: LackedDeletes => Vec<Delete>;
     427 Bulk: ListDoubts => Vec<InDoubt>;
-    428 Bulk: ListSpared => Vec<String>;
-    429 Search: GetDueMarks => DueMarks;
+    428 Bulk: CountWithheld => WithheldCount;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
     432 Search: AnyPasses => bool;

@@ -92,7 +92,7 @@ impl Standing {
 pub struct Read {
     pub index: Index,
     pub at: Commit,
-    /// The keyword commit whose texts decide whether a veil hides vectors. A read of the keyword index ignores it.
+    /// The keyword commit through which releases count, so that a hold keeps what it withheld. A read of the keyword index ignores it.
     pub text_at: Commit,
     /// Content is returned only under a barrier's commits; without them, revisions alone.
     pub seals: Option<Commits>,
@@ -109,10 +109,10 @@ pub struct ReadReply {
 pub struct Held {
     pub revision: Option<Revision>,
     pub deleted_revision: Option<Revision>,
-    /// Absent if the held put is sealed, by a delete or a veil, or is under a doubt.
+    /// Absent if the held put is sealed or withheld.
     pub content: Option<Content>,
-    /// Only a veil or a doubt keeps the content back. If that is a veiled vector, a later public text will use it again.
-    pub is_veiled: bool,
+    /// Only a doubt keeps the content back.
+    pub is_withheld: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,14 +4,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Commits, DocKey, PerIndex, PutVersion, record::Delete, stored::or_default};
+use tidemark_core::{
+    Commit, Commits, DocKey, PerIndex, PutVersion, View, record::Delete, stored::or_default,
+};
 
 /// Looks for the rows that these commits' deletes have sealed, and that an index or a hold still keeps.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FindSealed {
     pub seals: Commits,
     pub holds: Vec<Commits>,
-    /// The most deletes, and the most veiled rows, that are wanted for each index.
+    /// The most deletes that are wanted for each index.
     pub limit: u32,
 }
 
@@ -19,14 +21,25 @@ pub struct FindSealed {
 pub struct SealedFound {
     /// What each index must delete to stop holding revisions that another has sealed.
     pub deletes: PerIndex<Vec<Delete>>,
-    /// The live rows that only veils seal. A correction may yet save the vectors among them.
-    pub veiled: PerIndex<Vec<Removal>>,
-    /// Whether other such vectors are left for the next erasure.
-    pub spares_vectors: bool,
     /// For each hold, whether its scores rest on a sealed row.
     pub keeping: Vec<bool>,
     /// The dense commits that use a codebook whose centroids may copy a sealed row.
     pub old_codebooks: Vec<Range<Commit>>,
+}
+
+/// Counts the filings of which an erasure leaves a withheld row: one that outlives its cut, or that a hold keeps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountWithheld {
+    pub view: View,
+    pub cut: Commits,
+    pub most_ids: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WithheldCount {
+    pub filings: u64,
+    /// Those of some of them.
+    pub ids: Vec<String>,
 }
 
 /// Takes one put out of an index, if the index still holds it. Unlike a delete, it seals nothing. Part of the stored format.
@@ -36,7 +49,7 @@ pub struct Removal {
     pub version: PutVersion,
 }
 
-/// A directive of version 5, by which an erasure ends veiled rows in any index.
+/// A directive of version 5, by which the erasures of 0.4.0 and 0.5.0 ended veiled rows in any index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Removals {
     pub rows: Vec<Removal>,
@@ -48,10 +61,6 @@ pub struct Removals {
 impl Removals {
     /// Every directive begins with its version less one.
     const LEAD: u32 = 4;
-
-    pub fn erased(rows: Vec<Removal>) -> Self {
-        Self { rows, are_restored: false }
-    }
 
     pub fn restored(rows: Vec<Removal>) -> Self {
         Self { rows, are_restored: true }

@@ -23,8 +23,10 @@ pub struct Progress {
     pub documents: PerIndex<u64>,
     /// How many keyword documents are still under earlier rules for words.
     pub documents_to_resplit: u64,
-    /// How many documents are under a doubt, as of `sealed`.
+    /// How many documents have a row that a doubt withholds, as of `sealed`.
     pub doubts: u64,
+    /// How many of those for a seal or a finding of an earlier release.
+    pub doubts_of_upgrade: u64,
     /// The dense codebooks in use at `applied`, newest last.
     pub generations: Vec<Generation>,
     /// So many dense rows have no good cell that puts must wait. Only the replica that trains says so.

@@ -10,10 +10,9 @@ use tidemark_core::{
 };
 
 use crate::{
-    gaps::{Change, Gaps, OpenGaps},
-    table::{Born, Contender, Document, Joining, NotedRemoval, Ordinal, Table},
+    gaps::{Gaps, OpenGaps},
+    table::{Born, Contender, Document, Joining, Ordinal, Table},
     tombstones::SavedTombstones,
-    unpublished::UnpublishedTexts,
 };
 
 /// Keys that are looked up, or entries that are freed, under one taking of the lock: about 0.1 ms of work.
@@ -28,10 +27,9 @@ pub struct Documents {
     pub table: Table,
     pub gaps: Gaps,
     pub tombstones: SavedTombstones,
-    pub unpublished: UnpublishedTexts,
     /// Each index's oldest readable commit by its manifest. Not even a restart makes an older one readable.
     pub oldest_saved: Mutex<Commits>,
-    last_text_under_veil: AtomicU64,
+    last_release: AtomicU64,
     /// Shared from the finding of an entry until it has been changed, and exclusive while entries are freed.
     freeing: RwLock<()>,
     /// Shared by the sweeps that free entries, which skip their turn while it is exclusive.
@@ -94,11 +92,10 @@ impl Documents {
             (start..end).map(Ordinal)
         };
         let deleted = Vec::from_iter(ordinals.filter(|&ordinal| self.table.has_only_tombstones(ordinal)));
-        // No veil or removal is ever looked up in a file, so an entry stays for as long as a readable view needs one.
+        // No doubt or removal is ever looked up in a file, so an entry stays for as long as a readable view needs one.
         let oldest = *self.oldest_saved.lock();
         let is_saved = |document: &Document| {
-            document.veiled_through(Commit::NEVER).vectors <= document.deleted(Index::Keyword, oldest.keyword)
-                && document.has_deleted_all_removed(&oldest)
+            document.has_deleted_all_removed(&oldest)
                 && !document.needs_doubts(oldest.keyword)
                 && document
                     .tombstones()
@@ -128,25 +125,14 @@ impl Documents {
         });
     }
 
-    /// Ends the version that the index holds, and returns its birth.
-    pub fn remove(&self, ordinal: Ordinal, removal: NotedRemoval) -> Commit {
-        let NotedRemoval { index, commit, .. } = removal;
-        let mut document = self.table.lock(ordinal);
-        let born = document.held(index, commit).expect("only a held row is removed").born();
-        let before = OpenGaps::of(&document);
-        document.add_removal(removal);
-        self.gaps.after_veiled_change(ordinal, &document, &before, Change::Seal(index, commit));
-        born
-    }
-
-    /// The last commit that gave a keyword row to a document with veils, or settled a doubt, and so may have brought rows back.
-    pub fn last_text_under_veil(&self) -> Commit {
-        Commit(self.last_text_under_veil.load(Ordering::Acquire))
+    /// The last commit that settled a doubt, and so may have brought rows back.
+    pub fn last_release(&self) -> Commit {
+        Commit(self.last_release.load(Ordering::Acquire))
     }
 
     /// Must be called before that commit is published.
-    pub fn note_text_under_veil(&self, commit: Commit) {
-        self.last_text_under_veil.fetch_max(commit.0, Ordering::Release);
+    pub fn note_release(&self, commit: Commit) {
+        self.last_release.fetch_max(commit.0, Ordering::Release);
     }
 
     /// Applies a put. Returns nothing if it lost.

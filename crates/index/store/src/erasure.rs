@@ -1,8 +1,8 @@
 //! The store's part in an erasure: finding what keeps sealed rows, and dropping those that nothing keeps.
 //!
 //! The store never drops a row that a readable commit sees, so no answer depends on how far a replica has got. A row
-//! that only another index has sealed is first ended like any other, by a delete that comes through the log. A row that
-//! only a veil seals is ended by a removal, which comes the same way.
+//! that only another index has sealed is first ended like any other, by a delete that comes through the log.
+//! A withheld row is never erased.
 //!
 //! A hold can see a dense or token row that was already sealed at its commits. Such a row takes no part in any score, so
 //! it stays, with zeros for its vectors and no id. A centroid that may be a copy of a sealed row does take part, so it goes
@@ -12,8 +12,8 @@ use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Commit, Commits, Index, Revision, View, record::Delete};
-use tidemark_requests::{FindSealed, ReadError, Removal, SealedFound};
+use tidemark_core::{Commit, Commits, Index, Revision, record::Delete};
+use tidemark_requests::{FindSealed, ReadError, SealedFound};
 use tidemark_vector::{encode_dense, encode_tokens};
 
 use crate::{
@@ -44,8 +44,7 @@ impl Store {
     pub fn find_sealed(&self, request: &FindSealed) -> Result<SealedFound, ReadError> {
         self.answer(|| {
             let unusual = &self.documents.table.unusual;
-            let suspects = unusual.sealed.members().chain(unusual.veiled.members());
-            let suspects = FixedBitSet::from_iter(suspects.map(|ordinal| ordinal.0 as usize));
+            let suspects = FixedBitSet::from_iter(unusual.sealed.members().map(|ordinal| ordinal.0 as usize));
             let mut found =
                 SealedFound { keeping: vec![false; request.holds.len()], ..SealedFound::default() };
             for index in Index::ALL {
@@ -93,14 +92,6 @@ impl Store {
                     // A keyword row counts in the statistics, sealed or not.
                     let since = if F::INDEX == Index::Keyword { [Commit::NEVER; 3] } else { sealed.since };
                     runs.extend((start < end).then_some((start, end, since)));
-                } else {
-                    self.find_veiled(
-                        segment,
-                        row,
-                        request,
-                        holds[start..end].iter().map(|hold| hold.1),
-                        found,
-                    );
                 }
             }
         }
@@ -108,46 +99,6 @@ impl Store {
             for &(_, hold) in &holds[start..end] {
                 found.keeping[hold] |= request.holds[hold].values().zip(since).all(|(&at, since)| at < since);
             }
-        }
-    }
-
-    /// Takes a row that none of the request's deletes seals, and the places of the holds that see it.
-    fn find_veiled<F: IndexFormat>(
-        &self,
-        segment: &Segment<F>,
-        row: u32,
-        request: &FindSealed,
-        holds: impl Iterator<Item = usize>,
-        found: &mut SealedFound,
-    ) {
-        let document = self.documents.table.lock(segment.ordinal(row));
-        let veiled = document.veiled_through(request.seals.keyword).vectors;
-        let Some(version) = version_of(&document, segment, row).filter(|it| it.revision() <= veiled) else {
-            return;
-        };
-        let seals = request.seals.merge(self.oldest_seals());
-        let is_sealed_in = |view| document.kept(&view)[F::INDEX].is_none();
-        // Even a correction that is not published yet spares the vectors.
-        let is_held = document.held(F::INDEX, Commit::NEVER).is_some_and(|it| it.born() == version.born());
-        // So does one that may be on its way, until they have been through one erasure.
-        // Any vector may have come after a veil that has no mark.
-        let mark = document.veiled_mark().unwrap_or_default();
-        let may_precede_text = F::INDEX != Index::Keyword
-            && segment.written(row) > mark.merge(self.erased())[F::INDEX]
-            && !document.is_quietly_doubted();
-        let is_unused = is_held && is_sealed_in(View { at: Commits::from_fn(|_| Commit::NEVER), seals });
-        let must_go = is_unused && !may_precede_text;
-        found.spares_vectors |= is_unused && may_precede_text;
-        let is_a_drafts =
-            version.born() < self.drafts_end(&document, segment.ordinal(row), F::INDEX, self.applied());
-        if must_go && found.veiled[F::INDEX].len() < request.limit as usize {
-            found.veiled[F::INDEX].push(Removal { key: document.key, version: version.put_version() });
-        }
-        for hold in holds {
-            let at = request.holds[hold];
-            // A vector that a public text now uses is no sealed content, even if the hold's view hides it.
-            found.keeping[hold] |=
-                must_go || is_a_drafts || !is_held && is_sealed_in(View { at, seals: seals.merge(at) });
         }
     }
 

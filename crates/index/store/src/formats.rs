@@ -3,7 +3,7 @@
 use std::{io, ops::Range};
 
 use bytes::Bytes;
-use tidemark_core::{Digest, Index};
+use tidemark_core::Index;
 use tidemark_fields::FieldsSegment;
 use tidemark_keyword::KeywordSegment;
 use tidemark_requests::Content;
@@ -28,11 +28,6 @@ pub trait IndexFormat: Format {
         false
     }
 
-    /// The row's fields, as a JSON object. Only keyword rows have any.
-    fn fields(&self, _row: u32) -> &str {
-        "{}"
-    }
-
     /// The row as a client reads it.
     fn read(&self, row: u32) -> Content;
 
@@ -42,11 +37,6 @@ pub trait IndexFormat: Format {
     /// Whether a client would read the same of two puts' contents.
     fn is_same(one: &[u8], other: &[u8]) -> bool {
         one == other
-    }
-
-    /// Equal for contents that are the same. There is none for a damaged one.
-    fn digest(content: &[u8]) -> Option<Digest> {
-        Some(Digest::of_vectors([content]))
     }
 }
 
@@ -161,14 +151,6 @@ impl IndexFormat for KeywordFormat {
         self.text.is_outdated()
     }
 
-    fn digest(content: &[u8]) -> Option<Digest> {
-        tidemark_keyword::digest_of(content).ok()
-    }
-
-    fn fields(&self, row: u32) -> &str {
-        self.text.fields(row)
-    }
-
     fn read(&self, row: u32) -> Content {
         Content::Keyword { text: self.text.text(row), fields: self.text.fields(row).into() }
     }
@@ -191,10 +173,6 @@ impl IndexFormat for DenseSegment {
 
     fn is_same(one: &[u8], other: &[u8]) -> bool {
         tidemark_vector::is_same_dense(one, other)
-    }
-
-    fn digest(content: &[u8]) -> Option<Digest> {
-        Some(tidemark_vector::dense_digest(content))
     }
 
     fn encode(&self, row: u32) -> Bytes {

@@ -38,7 +38,6 @@ mod store;
 mod table;
 mod timeline;
 mod tombstones;
-mod unpublished;
 mod view;
 mod write;
 

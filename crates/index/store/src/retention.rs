@@ -33,8 +33,12 @@ impl Retention {
 
     /// Whether a readable commit lies in `born..died`.
     pub fn sees(&self, born: Commit, died: Commit) -> bool {
-        let first_hold = || self.held.get(self.held.partition_point(|&held| held < born));
-        died > self.floor || first_hold().is_some_and(|&held| held < died)
+        died > self.floor || self.holds_see(born, died)
+    }
+
+    /// The same for a held commit.
+    pub fn holds_see(&self, born: Commit, died: Commit) -> bool {
+        self.held.get(self.held.partition_point(|&held| held < born)).is_some_and(|&held| held < died)
     }
 
     /// The oldest readable commit, held or not.

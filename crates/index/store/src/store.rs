@@ -158,7 +158,7 @@ impl Store {
         disk.remove(index::FOLDER).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(index::FOLDER))
     }
 
-    /// How far each index's deletes and veils have been noted.
+    /// How far each index's deletes and doubts have been noted.
     pub fn sealed(&self) -> Commits {
         PerIndex::from_fn(|index| with_index!(self, index, |store| store.sealed()))
     }
@@ -236,7 +236,8 @@ impl Store {
                 }
             });
         }
-        progress.doubts = self.documents.table.unusual.undecided();
+        progress.doubts = self.documents.table.unusual.withheld.count();
+        progress.doubts_of_upgrade = self.documents.table.unusual.withheld_by_upgrade.count();
         progress.disk_bytes += self.documents.tombstones.cold().bytes();
         progress
     }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, Erasure, ErasureNode, ErasurePhase, ErasureState, HoldList, HoldsToErase};
-use tidemark_core::Commit;
+use tidemark_core::Commits;
 use tidemark_log::LogClient;
 use tidemark_wire::{
     Refusal,
     erasure::{Cleanness, Phase, Step},
     log::Hold,
-    map::{ClusterMap, Member, NodeState, Role},
-    shard::ListSpared,
+    map::{ClusterMap, Member, NodeState},
+    shard::{CountWithheld, WithheldCount},
 };
 use tokio::time::Instant;
 
@@ -24,10 +24,8 @@ use crate::{
     view::{Views, Wanted},
 };
 
-const MOST_SPARED: u32 = 100;
+const MOST_IDS: u32 = 100;
 const TIMEOUT: Duration = Duration::from_secs(10);
-const REFILLING: &str =
-    "if filings are veiled, the cluster must be open and its writers caught up; see `tidemark status`";
 
 fn no_report(refusal: Refusal) -> ApiError {
     unavailable(format!("the log could not report on erasures ({refusal}); try again, and see /v1/status"))
@@ -67,15 +65,17 @@ async fn doubted_holds(log: &LogClient, replies: &[Option<Cleanness>]) -> Result
     Ok(holds)
 }
 
-async fn spared(views: &Views, through: Commit) -> Result<Vec<String>, ApiError> {
-    let wanted = Wanted::for_write(TIMEOUT);
-    let lists = views.pinned(&wanted, |pin| async move {
-        pin.ask_all(&ListSpared { view: pin.view().await?, through, limit: MOST_SPARED }).await
+async fn withheld(views: &Views, cut: Commits) -> Result<WithheldCount, ApiError> {
+    let wanted = Wanted { session: cut, ..Wanted::for_write(TIMEOUT) };
+    let counts = views.pinned(&wanted, |pin| async move {
+        pin.ask_all(&CountWithheld { view: pin.view().await?, cut, most_ids: MOST_IDS }).await
     });
-    let mut ids = lists.await?.concat();
+    let counts = counts.await?;
+    let filings = counts.iter().map(|it| it.filings).sum();
+    let mut ids = Vec::from_iter(counts.into_iter().flat_map(|it| it.ids));
     ids.sort_unstable();
-    ids.truncate(MOST_SPARED as usize);
-    Ok(ids)
+    ids.truncate(MOST_IDS as usize);
+    Ok(WithheldCount { filings, ids })
 }
 
 /// The shards that are down, of the partitions that can't be looked through for lack of a ready one.
@@ -143,25 +143,14 @@ impl Gateway {
                 let doubted = doubted_holds(log, &replies).await.map_err(no_report)?;
                 (map.members.iter().zip(replies).map(node).collect(), doubted)
             }
-            None => {
-                let is_refilling = views.barriers.seen().is_some_and(|seen| {
-                    seen.terms.closure.is_some()
-                        || seen
-                            .keyword_source_time
-                            .is_some_and(|reached| Some(reached) < seen.terms.refilled_since)
-                });
-                let logs =
-                    map.with_role(Role::Log).filter(|_| is_refilling && latest.phase == Phase::Deleting);
-                let logs = logs.map(|log| (log, Some(Cleanness::Waiting(REFILLING.into()))));
-                (awaited_shards(&map).map(|shard| (shard, None)).chain(logs).map(node).collect(), Vec::new())
-            }
+            None => (awaited_shards(&map).map(|shard| node((shard, None))).collect(), Vec::new()),
         };
-        let spared = match latest.phase {
-            // A partition that can't answer has a shard that is named as away, or has yet to finish.
-            Phase::Finished(..) if map.serving().partitions().all(|it| map.scattered_ready(it).len() > 0) => {
-                spared(views, latest.seals.keyword).await?
-            }
-            _ => Vec::new(),
+        // A partition that can't answer has a shard that is named as away, or has yet to finish.
+        let can_count = map.serving().partitions().all(|it| map.scattered_ready(it).len() > 0);
+        let withheld = match latest.phase {
+            Phase::Cleaning(goal) if can_count => withheld(views, goal.cut).await.ok(),
+            Phase::Finished(goal, _) if can_count => Some(withheld(views, goal.cut).await?),
+            _ => None,
         };
         Ok(Erasure {
             number: latest.number,
@@ -171,7 +160,9 @@ impl Gateway {
             finished,
             ended_holds: numbering.outward(listed(latest.ended_holds)).holds,
             doubted_holds: numbering.outward(listed(doubted)).holds,
-            spared,
+            withheld: withheld.as_ref().map(|it| it.filings),
+            withheld_ids: withheld.map(|it| it.ids).unwrap_or_default(),
+            spared: Vec::new(),
             nodes,
         })
     }

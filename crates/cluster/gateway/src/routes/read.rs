@@ -119,22 +119,21 @@ async fn read(
     // The other indexes' part of the session is passed on, but not waited for at first.
     let mut wanted = Wanted { max_staleness_ms: request.max_staleness_ms, ..Wanted::within(READ_TIMEOUT) };
     (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
-    // A correction of the text uses veiled vectors again. A read that names its commit must see every confirmed one.
-    let corrected = async || match request.at {
+    // The keyword index has the releases of withheld vectors. A read that names its commit must see every confirmed one.
+    let released = async || match request.at {
         Some(_) if index != Index::Keyword => Ok(views.acknowledged().await?.keyword.max(session.keyword)),
         _ => Ok::<_, ApiError>(session.keyword),
     };
     if caller == Caller::Analyst {
-        // Waiting only after meeting a veil would show that there is one.
-        wanted.session.keyword = corrected().await?;
+        // Waiting only after meeting a withheld filing would show that there is one.
+        wanted.session.keyword = released().await?;
     }
     let keys: &Vec<_> = &request.ids.iter().map(|id| DocKey::of(id)).collect();
 
     let read_as = |wanted: Wanted| async move {
         views
             .pinned(&wanted, |pin| async move {
-                let partitions = Vec::from_iter(keys.iter().map(|key| key.partition(pin.partitions())));
-                let view = pin.view_of_vectors(partitions).await?;
+                let view = pin.view().await?;
                 let held = pin.read(index, Some(view.seals), keys).await?;
                 let (stamp, judged) = if pin.wanted.max_staleness_ms.is_some() {
                     let (evidence, _) = pin.get_document(view, None, pin.gaps_wanted()).await?;
@@ -154,9 +153,9 @@ async fn read(
             .await
     };
     let (mut stamp, mut judged, mut held) = read_as(wanted).await?;
-    if caller == Caller::Operator && held.iter().any(|it| it.is_veiled) {
-        let corrected = corrected().await?;
-        if std::mem::replace(&mut wanted.session.keyword, corrected) < corrected {
+    if caller == Caller::Operator && held.iter().any(|it| it.is_withheld) {
+        let released = released().await?;
+        if std::mem::replace(&mut wanted.session.keyword, released) < released {
             (stamp, judged, held) = read_as(wanted).await?;
         }
     }
@@ -197,8 +196,9 @@ async fn document(views: &Views, id: &str, query: DocumentQuery) -> Result<Docum
 }
 
 fn held_document(index: Index, id: String, held: Held) -> HeldDocument {
-    let Held { revision, deleted_revision, content, is_veiled } = held;
-    let bare = HeldDocument { id, revision, deleted_revision, veiled: is_veiled, ..HeldDocument::default() };
+    let Held { revision, deleted_revision, content, is_withheld } = held;
+    let bare =
+        HeldDocument { id, revision, deleted_revision, veiled: is_withheld, ..HeldDocument::default() };
     match content {
         None => bare,
         Some(Content::Keyword { text, fields }) => {

@@ -11,10 +11,10 @@ use std::{
 
 use futures::future::try_join_all;
 use tidemark_consensus::Group;
-use tidemark_core::{Commit, Commits, Index, Partition, Timestamp, limits::MAX_BATCH_OPS};
+use tidemark_core::{Commits, Index, Partition, Timestamp, limits::MAX_BATCH_OPS};
 use tidemark_wire::{
     Address, Refusal,
-    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Removal, Removals, SealedFound, Step},
+    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, SealedFound, Step},
     log::Rejection,
     map::{ClusterMap, Member, Role},
 };
@@ -50,10 +50,6 @@ enum Failure {
     Refused(#[from] Refusal),
     #[error(transparent)]
     Log(#[from] LogError),
-    #[error(
-        "corrections of veiled filings may be on their way, since the cluster is closed or its writers are behind"
-    )]
-    AwaitsCorrections,
 }
 
 pub struct Leader {
@@ -212,7 +208,7 @@ impl Leader {
         Ok(is_latest.then_some(goal))
     }
 
-    /// Has each index delete or remove the sealed rows that it still holds. Returns commits at which none does, and at
+    /// Has each index delete the sealed rows that it still holds. Returns commits at which none does, and at
     /// which no codebook in use can have a copy of one.
     async fn spread_deletes(&self, seals: Commits) -> Result<Commits, Failure> {
         let request = FindSealed { seals, holds: Vec::new(), limit: SURVEYED_DELETES };
@@ -233,13 +229,6 @@ impl Leader {
                         applied[index] = self.client.submit(index, submission, soon()).await?.commit;
                         sleep(PAUSE).await;
                     }
-                }
-                // Vectors are spared only once, and that must not be used up while their texts can't come.
-                if found.spares_vectors {
-                    self.check_corrections_are_in()?;
-                }
-                if found.veiled.values().any(|rows| !rows.is_empty()) {
-                    has_more |= self.remove_veiled(partition, &mut applied, &request).await?;
                 }
             }
         }
@@ -263,47 +252,6 @@ impl Leader {
             }
             sleep(4 * PAUSE).await;
         }
-    }
-
-    /// Fails if a restore, a handover or a writer may be about to bring back a put that was confirmed long ago. An open
-    /// cluster waits for one interval at most, so that sealed content still goes within the day.
-    fn check_corrections_are_in(&self) -> Result<(), Failure> {
-        let (terms, now) = self.group.read(|state| (state.read_terms(), state.newest()));
-        let patience_ms = self.interval.borrow().as_millis() as u64;
-        let is_recent = |since: Timestamp| now.time < since.plus_millis(patience_ms);
-        if terms.closure.is_some() || terms.awaits_writers_since(now).is_some_and(is_recent) {
-            return Err(Failure::AwaitsCorrections);
-        }
-        Ok(())
-    }
-
-    /// Removes a partition's rows that only veils seal, and moves `applied` past that. Returns whether there are more.
-    async fn remove_veiled(
-        &self,
-        partition: Partition,
-        applied: &mut Commits,
-        request: &FindSealed,
-    ) -> Result<bool, Failure> {
-        self.check_corrections_are_in()?;
-        // Every correction that has been saved so far must spare its vectors.
-        *applied = self.client.commit_nothing(soon()).await?;
-        let found = self.survey(partition, *applied, request).await?;
-        // The cluster may have closed during a long survey.
-        self.check_corrections_are_in()?;
-        for (index, rows) in found.veiled.iter() {
-            for rows in rows.chunks(MAX_BATCH_OPS) {
-                applied[index] = self.remove(index, rows).await?;
-            }
-        }
-        Ok(found.veiled.values().any(|rows| rows.len() == request.limit as usize))
-    }
-
-    async fn remove(&self, index: Index, rows: &[Removal]) -> Result<Commit, Failure> {
-        // The sequencer can't see that this batch has no puts to screen.
-        let screened = (index == Index::Keyword).then(|| self.group.read(|state| state.screen().version()));
-        let directives = vec![Removals::erased(rows.to_vec()).encode()];
-        let submission = Submission { directives, screened, ..Submission::default() };
-        Ok(self.client.submit(index, submission, soon()).await?.commit)
     }
 
     /// Lists and then ends the holds that keep sealed content, if the erasure may. Returns whether there were any.

@@ -1,6 +1,6 @@
 //! Brings one index's commits into the store.
 //!
-//! Three steps run side by side: *seal* notes each record's deletes and veils the moment it arrives, *fetch* gets its
+//! Three steps run side by side: *seal* notes each record's deletes and doubts the moment it arrives, *fetch* gets its
 //! puts, and *apply* makes it readable. Sealing never waits for the other two, so a delete hides a filing
 //! however far applying has fallen behind.
 
@@ -115,7 +115,7 @@ impl Follower<'_> {
         }
     }
 
-    /// Noting a veil reads the fields of its filing's rows, which may mean waiting for the disk. Every search waits for
+    /// A sweep's record has thousands of facts, and each may have to find its filing on the disk. Every search waits for
     /// the result, so it takes the one lane on which a shard has no queue.
     async fn note_seals(&self, record: &Arc<Record>) {
         let index = self.index;

@@ -72,19 +72,16 @@ impl<'a> Source<'a> {
         let sound = |records: &Vec<Arc<Record>>| {
             !records.is_empty() && records.iter().all(|record| record.digest() == record.stamp.hash)
         };
-        let lifts = self.lifts().await;
-        // A record whose veils a parent has lifted fails this test, and comes from the log.
         if let Some(records) = self.ask_parents(RelayRecords { index, after }).await.filter(sound) {
-            return Ok(lift_veils(&lifts, records));
+            return Ok(records);
         }
         self.records_in_log(last).await
     }
 
     pub async fn records_in_log(&self, last: CommitStamp) -> Result<Vec<Arc<Record>>, Ended> {
-        let lifts = self.lifts().await;
         loop {
             match self.shard.log.records_following(self.index, last, Instant::now() + LOG_PATIENCE).await {
-                Ok(records) => return Ok(lift_veils(&lifts, records)),
+                Ok(records) => return Ok(records),
                 Err(Refusal::Expired { .. }) => return Err(Ended::LeftBehind(self.index)),
                 Err(refusal) => tracing::debug!(index = %self.index, %refusal, "the log did not answer"),
             }
@@ -181,15 +178,6 @@ pub(super) async fn recoveries_by(log: &LogClient, index: Index, partition: Part
         }
         sleep(RETRY_PAUSE).await;
     }
-}
-
-fn lift_veils(lifts: &Lifts, mut records: Vec<Arc<Record>>) -> Vec<Arc<Record>> {
-    for record in records.iter_mut().filter(|record| !lifts.is_empty() && !record.veils.is_empty()) {
-        for veil in &mut Arc::make_mut(record).veils {
-            veil.version.stamp = lifts.apply(veil.version.stamp);
-        }
-    }
-    records
 }
 
 fn lift_puts(lifts: &Lifts, mut changes: Vec<Changes>) -> Vec<Changes> {

@@ -4,10 +4,10 @@
 //! compares itself with that peer, and a [`Courier`] writes the difference again. What a full log refuses waits in
 //! [`parcels`].
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use tidemark_core::{
-    DocKey, FilingFact, Index, PerIndex, PutVersion, Veil, View,
+    DocKey, FilingFact, Index, PerIndex, PutVersion, View,
     limits::MAX_BATCH_OPS,
     record::{Delete, Put},
 };
@@ -41,17 +41,14 @@ pub(super) async fn unsaved_seals(shard: &Shard, replica: &Replica) -> Result<()
         for index in Index::ALL {
             let deletes = handover.on_store(move |store| store.unsaved_deletes(index)).await;
             for part in deletes.chunks(MAX_BATCH_OPS) {
-                while let Err(obstacle) = handover.courier.send_seals(index, part, &[]).await {
+                while let Err(obstacle) = handover.courier.send_deletes(index, part).await {
                     handover.wait_out(obstacle).await?;
                 }
             }
         }
-        let (veils, facts) = handover.on_store(|store| (store.unsaved_veils(), store.unsaved_doubts())).await;
-        let veils = Vec::from_iter(veils.chunks(MAX_BATCH_OPS).map(|part| Contents::Veils(part.into())));
-        let facts = Vec::from_iter(facts.chunks(MAX_BATCH_OPS).map(|part| Contents::Facts(part.into())));
-        for contents in veils.into_iter().chain(facts) {
-            let parcel = handover.parcel(Index::Keyword, contents);
-            while let Err(obstacle) = handover.courier.deliver(&parcel, &mut BTreeSet::new()).await {
+        for part in handover.on_store(Store::unsaved_doubts).await.chunks(MAX_BATCH_OPS) {
+            let parcel = handover.parcel(Index::Keyword, Contents::Facts(part.into()));
+            while let Err(obstacle) = handover.courier.deliver(&parcel).await {
                 handover.wait_out(obstacle).await?;
             }
         }
@@ -83,13 +80,12 @@ pub(super) async fn of_kept_copy(shard: &Shard, copy: &Replica) -> Result<(), En
 }
 
 async fn compare_and_send(mut handover: Handover<'_>) -> Result<(), Ended> {
-    // Every seal goes first, since a put may have to wait for an admin.
+    // Every seal and doubt goes first, so that no put is shown without them.
     let mut lacked = PerIndex::<Vec<DocKey>>::default();
     for index in Index::ALL {
         lacked[index] = handover.compare(index).await?;
     }
     for index in Index::ALL {
-        lacked[index].retain(|key| !handover.covered.contains(key));
         let mut rest = &lacked[index][..];
         while !rest.is_empty() {
             let part = &rest[..rest.len().min(PUTS_AT_ONCE)];
@@ -108,8 +104,8 @@ pub(crate) async fn has_parcels(shard: &Shard) -> bool {
 
 /// Returns once the log has taken all the parcels on the disk. `following` is the shard's replica, if that has caught up.
 pub(super) async fn saved_parcels(shard: &Shard, following: Option<&Replica>) {
-    let (courier, mut covered, mut delivered) = (Courier::new(shard, following), BTreeSet::new(), 0);
-    while let Err(obstacle) = deliver_parcels(shard, &courier, &mut covered, &mut delivered).await {
+    let (courier, mut delivered) = (Courier::new(shard, following), 0);
+    while let Err(obstacle) = deliver_parcels(shard, &courier, &mut delivered).await {
         explain(shard, &obstacle);
         sleep(RETRY_PAUSE).await;
     }
@@ -119,13 +115,12 @@ pub(super) async fn saved_parcels(shard: &Shard, following: Option<&Replica>) {
 async fn deliver_parcels(
     shard: &Shard,
     courier: &Courier<'_>,
-    covered: &mut BTreeSet<DocKey>,
     delivered: &mut usize,
 ) -> Result<(), Obstacle> {
     let names = shard.on_disk(parcels::names).await.map_err(StateFileError::from)?;
     for name in names.into_iter().skip(*delivered) {
         if let Some(parcel) = shard.on_disk(move |disk| Parcel::load(disk, &name)).await? {
-            courier.deliver(&parcel, covered).await?;
+            courier.deliver(&parcel).await?;
         }
         *delivered += 1;
     }
@@ -147,7 +142,6 @@ fn explain(shard: &Shard, obstacle: &Obstacle) {
 #[derive(Default)]
 struct Lacked {
     deletes: Vec<Delete>,
-    veils: Vec<Veil>,
     facts: Vec<FilingFact>,
     puts: Vec<DocKey>,
 }
@@ -158,7 +152,6 @@ struct Handover<'a> {
     courier: Courier<'a>,
     without_peer: WithoutPeer,
     is_kept: bool,
-    covered: BTreeSet<DocKey>,
     /// Once one parcel waits on the disk, all the later ones do, so that they keep their order.
     is_log_full: bool,
 }
@@ -166,15 +159,7 @@ struct Handover<'a> {
 impl<'a> Handover<'a> {
     fn new(shard: &'a Shard, replica: &'a Replica, without_peer: WithoutPeer) -> Self {
         let courier = Courier::new(shard, None);
-        Self {
-            shard,
-            replica,
-            courier,
-            without_peer,
-            is_kept: false,
-            covered: BTreeSet::new(),
-            is_log_full: false,
-        }
+        Self { shard, replica, courier, without_peer, is_kept: false, is_log_full: false }
     }
 
     /// Sends the seals and doubts that the peer lacks, and returns the keys of the puts that it lacks, in order.
@@ -186,14 +171,10 @@ impl<'a> Handover<'a> {
             let page = self.insist(|| async { Ok(self.on_store(list).await?) }).await?;
             let Some(last) = page.last() else { return Ok(lacked) };
             for part in page.chunks(MAX_BATCH_OPS) {
-                let Lacked { deletes, veils, facts, puts } =
-                    self.insist(|| self.compare_part(index, part)).await?;
+                let Lacked { deletes, facts, puts } = self.insist(|| self.compare_part(index, part)).await?;
                 lacked.extend(puts);
                 if !deletes.is_empty() {
                     self.send(index, Contents::Deletes(deletes)).await?;
-                }
-                if !veils.is_empty() {
-                    self.send(index, Contents::Veils(veils)).await?;
                 }
                 if !facts.is_empty() {
                     self.send(index, Contents::Facts(facts)).await?;
@@ -210,18 +191,11 @@ impl<'a> Handover<'a> {
         for ((stocked, own), peers) in part.iter().zip(self.standings(keys).await?).zip(&at_peer) {
             let is_lacked = |delete: &Delete| peers.deleted[index] < delete.revision;
             lacked.deletes.extend(stocked.delete().filter(is_lacked));
-            let is_new = |veil: &&Veil| {
-                veil.version.revision > peers.sealed && !peers.veils.iter().any(|it| it.includes(veil))
-            };
-            lacked.veils.extend(stocked.veils.iter().filter(is_new).cloned());
             let doubts = stocked.doubts.iter().filter(|it| !peers.doubts.contains(it));
             let settled = stocked.settled.iter().filter(|it| !peers.settled.contains(it));
             lacked
                 .facts
                 .extend(doubts.cloned().map(FilingFact::from).chain(settled.copied().map(FilingFact::from)));
-            if index == Index::Keyword && own.is_veiled {
-                continue;
-            }
             if let Some(held) = own.held[index].filter(|held| *held > own.sealed) {
                 let version = PutVersion { revision: held, stamp: own.stamps[index] };
                 if is_needed(index, version, peers) {
@@ -267,7 +241,7 @@ impl<'a> Handover<'a> {
                     .await
                     .map_err(|it| Obstacle::Disk(it.into()))
             } else {
-                self.courier.deliver(&parcel, &mut self.covered).await
+                self.courier.deliver(&parcel).await
             };
             match sent {
                 Ok(()) => return Ok(()),

@@ -11,7 +11,6 @@ mod debts;
 mod early_copies;
 mod handover;
 mod kept;
-mod late_veils;
 mod parcels;
 mod refill;
 
@@ -313,14 +312,10 @@ async fn become_ready(shard: &Shard, replica: &Arc<Replica>) -> Ended {
     if let Err(ended) = steps.await {
         return ended;
     }
-    let mut has_tested_veils = Box::pin(late_veils::doubt_drafts(shard, replica)).await;
     tracing::info!(commits = %replica.state().applied, "the shard has caught up");
     replica.update(|state| state.caught_up = true);
     if has_parcels(shard).await {
         handover::saved_parcels(shard, Some(replica)).await;
-    }
-    while !has_tested_veils {
-        has_tested_veils = Box::pin(late_veils::doubt_drafts(shard, replica)).await;
     }
     std::future::pending().await
 }

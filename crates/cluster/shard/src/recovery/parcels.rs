@@ -42,6 +42,7 @@ pub(super) enum Contents<P = Put> {
     Deletes(Vec<Delete>),
     /// Only earlier formats have these.
     Puts(Vec<P>),
+    /// Likewise.
     Veils(Vec<Veil>),
     Facts(Vec<FilingFact>),
     DatedPuts(Vec<Put>, FirstArrivals),
@@ -77,7 +78,7 @@ impl Parcel {
         let (turn, first) = match &self.contents {
             Contents::Deletes(deletes) => ("0", deletes[0].key),
             Contents::Veils(veils) => ("0-veils", veils[0].key),
-            // A settlement must follow the delete or veil that came with it.
+            // A settlement must follow the delete that came with it.
             Contents::Facts(facts) => ("0-withheld", facts[0].key()),
             Contents::Puts(puts) | Contents::DatedPuts(puts, _) => {
                 (if self.index == Index::Keyword { "1" } else { "2" }, puts[0].key)
@@ -123,7 +124,7 @@ pub(super) fn names(disk: &dyn Disk) -> io::Result<Vec<String>> {
     disk.list(FOLDER)
 }
 
-/// Keyword puts go last, since they tell which of the others to leave out.
+/// The last goes first, so that no vector is ever delivered without the text whose doubt hides it.
 pub(super) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
     for name in names(disk)?.iter().rev() {
         disk.remove(&format!("{FOLDER}/{name}"))?;

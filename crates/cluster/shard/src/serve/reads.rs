@@ -7,9 +7,9 @@ use tidemark_env::Kind::{Lookup, Search};
 use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
-    AnyPasses, Count, Describe, EachPasses, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument,
-    GetDueMarks, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups,
-    ListRows, ListSpared, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
+    AnyPasses, Count, CountWithheld, Describe, EachPasses, ExportPuts, Fetch, Gather, GatherHits, Gathered,
+    GetDocument, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups,
+    ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
 };
 
 use super::batches::{Job, Routes};
@@ -60,15 +60,10 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         |call| call.view,
         |call, job| job.read(|store| store.try_standings(call, job.stop)),
     );
-    routes.add::<GetDueMarks>(
-        Lookup,
-        |call| call.view,
-        |call, job| job.read(|store| store.due_marks(call, job.stop)),
-    );
-    routes.add::<ListSpared>(
+    routes.add::<CountWithheld>(
         Search,
         |call| call.view,
-        |call, job| job.read(|store| store.spared(call, job.stop)),
+        |call, job| job.read(|store| store.count_withheld(call, job.stop)),
     );
     routes.add::<Missing>(
         Search,
@@ -121,7 +116,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         |call| {
             let mut needs = only(call.index, call.at, call.seals);
             if call.seals.is_some() {
-                needs.at.keyword = needs.at.keyword.max(call.text_at);
+                needs.seals.keyword = needs.seals.keyword.max(call.text_at);
             }
             needs
         },

@@ -21,7 +21,7 @@ const PRUNED_SECONDS: usize = 8;
 /// Passing over a second in order is about this many times quicker than looking one up.
 const SCAN_SPEEDUP: usize = 4;
 
-/// A put, which a view includes by its pinned commits, or a delete or veil, which it includes by its seals.
+/// A put, which a view includes by its pinned commits, or a delete, which it includes by its seals.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Event {
     is_delete: bool,
@@ -195,11 +195,11 @@ impl GapLog {
         self.0.write().open.insert((since, ordinal));
     }
 
-    /// Only a view that includes all the events will pass over the gap.
-    pub fn close(&self, since: Timestamp, ordinal: Ordinal, by: &[Event]) {
+    /// Only a view that includes the event will pass over the gap.
+    pub fn close(&self, since: Timestamp, ordinal: Ordinal, by: Event) {
         let mut state = self.0.write();
         state.open.remove(&(since, ordinal));
-        by.iter().for_each(|&event| state.add_closed(since, ordinal, event));
+        state.add_closed(since, ordinal, by);
     }
 
     pub fn add_closed(&self, since: Timestamp, ordinal: Ordinal, by: Event) {

@@ -9,13 +9,15 @@
 //! recent view reads the first open gap and the few closed a moment ago, however many documents are missing.
 //!
 //! Two things make a document go missing, and each adds gaps: an arrival in H, and a delete, which may take
-//! L's revision away and leave H's. Documents with veils have [rules of their own](veiled).
+//! L's revision away and leave H's.
+//!
+//! Gaps know nothing of doubts and removals. Those mostly leave surplus leads, and the few documents that one may have made
+//! missing are visited apart.
 
 mod horizon;
 mod log;
 #[cfg(test)]
 mod tests;
-mod veiled;
 
 use std::sync::Arc;
 
@@ -23,7 +25,6 @@ use horizon::Horizon;
 use log::{Event, GapLog};
 use parking_lot::RwLock;
 use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, Revision, Timestamp, View};
-pub use veiled::Change;
 
 use crate::table::{Born, Document, Ordinal, Table, Version};
 
@@ -38,7 +39,7 @@ fn others(index: Index) -> impl Iterator<Item = Index> {
 #[derive(Default)]
 pub struct Gaps {
     logs: PerPair<GapLog>,
-    /// The same again for the documents that have had a delete or a veil. A waiver's time does not settle whether it covers those.
+    /// The same again for the documents that have had a delete. A waiver's time does not settle whether it covers those.
     after_deletes: PerPair<GapLog>,
     /// No log has been pruned by a later one.
     horizon: RwLock<Horizon>,
@@ -59,9 +60,6 @@ pub struct OpenGaps(PerPair<Option<Timestamp>>);
 
 impl OpenGaps {
     pub fn of(document: &Document) -> Self {
-        if document.has_veils() {
-            return Self::of_veiled(document);
-        }
         let sealed = document.all_sealed();
         let has =
             PerIndex::from_fn(|index| document.latest(index).filter(|latest| latest.revision() > sealed));
@@ -130,10 +128,7 @@ impl Gaps {
         index: Index,
         Born { version, replaced, .. }: &Born,
     ) {
-        if document.has_veils() {
-            return self.after_veiled_change(ordinal, document, before, Change::Put(index, version.born()));
-        }
-        self.update_open(ordinal, document, before, &[Event::put(index, version.born())]);
+        self.update_open(ordinal, document, before, Event::put(index, version.born()));
         self.add(ordinal, document, index, new_times(document, index, replaced.as_ref(), version));
     }
 
@@ -146,10 +141,7 @@ impl Gaps {
         (index, commit): (Index, Commit),
         revision: Revision,
     ) {
-        if document.has_veils() {
-            return self.after_veiled_change(ordinal, document, before, Change::Seal(index, commit));
-        }
-        self.update_open(ordinal, document, before, &[Event::delete(index, commit)]);
+        self.update_open(ordinal, document, before, Event::delete(index, commit));
         // The same delete in a second index can make nothing missing that the first could not.
         if document.tombstones().iter().filter(|other| other.revision.get() == revision).count() == 1 {
             for holder in Index::ALL {
@@ -161,10 +153,6 @@ impl Gaps {
 
     /// Adds the gaps of a document that has been read back from disk, for the views from `oldest` on.
     pub fn restore(&self, ordinal: Ordinal, document: &Document, oldest: &Commits) {
-        if document.has_veils() {
-            let everything = Change::Seal(Index::Keyword, Commit::ZERO);
-            return self.after_veiled_change(ordinal, document, &OpenGaps::default(), everything);
-        }
         let sealed = document.all_sealed();
         let arrival = |index| document.versions_above(index, sealed).next().map(Version::born);
         if Index::ALL.into_iter().all(|index| arrival(index).is_some_and(|born| born <= oldest[index])) {
@@ -180,12 +168,12 @@ impl Gaps {
     }
 
     fn logs_of(&self, document: &Document, lacking: Index, holder: Index) -> impl Iterator<Item = &GapLog> {
-        let after_delete = (!document.tombstones().is_empty() || document.has_veils())
-            .then_some(&self.after_deletes[lacking][holder]);
+        let after_delete =
+            (!document.tombstones().is_empty()).then_some(&self.after_deletes[lacking][holder]);
         std::iter::once(&self.logs[lacking][holder]).chain(after_delete)
     }
 
-    fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, events: &[Event]) {
+    fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
         let after = OpenGaps::of(document);
         if after == *before {
             return;
@@ -194,7 +182,7 @@ impl Gaps {
             for holder in others(lacking) {
                 let (was, is) = (before.0[lacking][holder], after.0[lacking][holder]);
                 if let Some(since) = was.filter(|_| was != is) {
-                    self.logs_of(document, lacking, holder).for_each(|log| log.close(since, ordinal, events));
+                    self.logs_of(document, lacking, holder).for_each(|log| log.close(since, ordinal, event));
                 }
                 if let Some(since) = is.filter(|_| was != is) {
                     self.logs_of(document, lacking, holder).for_each(|log| log.open(since, ordinal));
@@ -259,7 +247,7 @@ impl Gaps {
         self.visit_logs(&self.logs, wanted, (from, Timestamp(i64::MAX)), visit);
     }
 
-    /// Like [`Self::visit`] from the beginning to `until`, but it may pass over documents that have had no delete or veil.
+    /// Like [`Self::visit`] from the beginning to `until`, but it may pass over documents that have had no delete.
     pub fn visit_after_deletes(
         &self,
         wanted: &Wanted<'_>,
@@ -282,8 +270,8 @@ impl Gaps {
                 until
             });
         }
-        for ordinal in table.unusual.parted_by_doubts.members() {
-            let since = table.lock(ordinal).lacked_since(lacking, &view);
+        for ordinal in table.unusual.parted.members() {
+            let since = table.lock(ordinal).missing_since(lacking, &view);
             if let Some(since) = since.filter(|since| (from..=until).contains(since)) {
                 until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
             }
@@ -298,7 +286,7 @@ impl Gaps {
             } else if table.sight(ordinal, &view).born[lacking].is_some() {
                 continue;
             }
-            let since = table.lock(ordinal).lacked_since(lacking, &view);
+            let since = table.lock(ordinal).missing_since(lacking, &view);
             if let Some(since) = since.filter(|&since| since > complete && (from..=until).contains(&since)) {
                 until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
             }

@@ -1,6 +1,6 @@
 //! Ridding one index's files of the rows that no readable commit sees.
 //!
-//! Any of them may be sealed: a seal by filter leaves no mark on a draft that had expired before its sweep.
+//! Any of them may be sealed: a rule leaves no mark on a text that had expired before its sweep.
 //!
 //! Ordinary merges drop such rows too, but only once a file has enough of them. This goes through the files once, in
 //! commit order, and rewrites each that has any. Whatever is merged from clean files is clean, so the merges that run

@@ -1,4 +1,4 @@
-//! Applying an erasure's removals, and noting them again when the store opens.
+//! Applying the removals in an earlier release's log or backup, and noting them again when the store opens.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +31,10 @@ impl<F: IndexFormat> IndexStore<F> {
         let noted = |commit| NotedRemoval { index: F::INDEX, commit, version: removal.version };
         let remove = |_: &Removal, ordinal| match effect {
             Effect::EndsRow => {
-                outcome.end(ordinal, self.documents.remove(ordinal, noted(commit)), commit);
+                let mut document = self.documents.table.lock(ordinal);
+                let born = document.held(F::INDEX, commit).expect("only a held row is removed").born();
+                document.add_removal(noted(commit));
+                outcome.end(ordinal, born, commit);
                 outcome.superseded.push((commit, ordinal));
                 outcome.seals.removals.push((commit, removal));
             }

@@ -120,7 +120,7 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
         tally: Tally::sum(commit, shares),
     };
     removals.note_those_without_rows(documents);
-    reopened.keyword.note_saved_veils()?;
+    reopened.keyword.note_saved_facts()?;
     Ok(reopened)
 }
 

@@ -154,14 +154,7 @@ impl Store {
                     held: held.map(|version| version.map(|it| it.revision())),
                     born: held.map(|version| version.map(|it| it.born()).unwrap_or_default()),
                     stamps: held.map(|version| version.map(|it| it.stamp).unwrap_or_default()),
-                    veils: document
-                        .needed_veils(view.seals.keyword)
-                        .map(|noted| noted.veil.clone())
-                        .collect(),
-                    is_veiled: held.keyword.is_some_and(|text| {
-                        text.revision() > document.sealed(&view.seals)
-                            && document.is_veiled(text, view.seals.keyword)
-                    }),
+                    ..Standing::default()
                 }
             };
             let look_up = |&key| {
@@ -236,7 +229,6 @@ impl Store {
     ) -> Result<Held, Halt> {
         let at = pinned.stamp.commit;
         let mut held = Held::default();
-        let mut text_is_readable = Ok(());
         let shown = self.documents.look_up(key, |document, ordinal| {
             let version = document.held(F::INDEX, at);
             held.revision = version.map(Version::revision);
@@ -245,23 +237,10 @@ impl Store {
             let seals = *seals?;
             let mut view = View { at: Commits { keyword: request.text_at, ..seals }, seals };
             view.at[F::INDEX] = at;
-            if F::INDEX == Index::Keyword && version.is_none() {
-                // The text was never stored, or has been removed. A correction must still outrank it.
-                let removed = document.highest_removed(F::INDEX, at).unwrap_or_default().revision;
-                held.is_veiled =
-                    removed.max(document.veiled_through(seals.keyword).vectors) > document.sealed(&seals);
-            }
             let version = version.filter(|version| version.revision() > document.sealed(&seals))?;
-            if version.revision() <= document.veiled_through(seals.keyword).vectors {
-                // It is asked under the document's lock, so that the table can forget nothing before the verdict.
-                text_is_readable = self.keyword.snapshot().check_readable(view.at.keyword);
-                held.is_veiled = document.unsealed(&view)[F::INDEX].is_none();
-            }
-            held.is_veiled |= version.revision() <= document.doubted(&view)
-                || version.born() < document.sealed_before(F::INDEX, seals.keyword);
-            ordinal.filter(|_| !held.is_veiled).map(|ordinal| (ordinal, version.born()))
+            held.is_withheld = version.revision() <= document.doubted(&view);
+            ordinal.filter(|_| !held.is_withheld).map(|ordinal| (ordinal, version.born()))
         });
-        text_is_readable.map_err(Halt::Refused)?;
         let row = shown.map(|(ordinal, born)| pinned.row(ordinal, born)).transpose()?;
         Ok(Held { content: row.map(|(segment, row)| segment.format.read(row)), ..held })
     }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{Commit, Commits, Digest, FilingFact, Index, PutVersion, Veil, View};
-use tidemark_requests::{InDoubt, ListDoubts, ReadError};
+use tidemark_core::{Commit, Commits, Digest, FilingFact, Index, PerIndex, PutVersion, View};
+use tidemark_requests::{CountWithheld, InDoubt, ListDoubts, ReadError, WithheldCount};
 
 use crate::{
-    Store, segment,
+    Store,
     store::with_index,
     table::{Ordinal, Version},
     view::{Halt, Reader, check},
@@ -49,40 +49,41 @@ impl Store {
         })
     }
 
-    pub fn has_veils(&self) -> bool {
-        self.documents.table.unusual.last_veiling() > Commit::ZERO
-    }
-
-    /// The veils that a text of their own revision has passed, with one of these keyword commits between the two. Also those that
-    /// were given back to the log after such a row had landed, which have drafts but no mark.
-    pub fn veils_passed_across(&self, view: View, commits: &[Commit]) -> Result<Vec<Veil>, ReadError> {
+    pub fn count_withheld(
+        &self,
+        &CountWithheld { view, cut, most_ids }: &CountWithheld,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<WithheldCount, ReadError> {
         self.with_view(view, |reader| {
-            let (table, mut veils) = (&self.documents.table, Vec::new());
-            let segments = &reader.keyword.snapshot.segments;
-            for ordinal in table.unusual.veiled.members() {
+            let (table, mut count) = (&self.documents.table, WithheldCount::default());
+            let retentions =
+                PerIndex::from_fn(|index| with_index!(reader, index, |pinned| &pinned.snapshot.retention));
+            for ordinal in table.unusual.doubted.members() {
+                check(stop)?;
                 let document = table.lock(ordinal);
-                let held = document.held(Index::Keyword, view.at.keyword);
-                if let Some(held) = held.filter(|it| document.veiled_at(it).is_none())
-                    && let Some(found) = segment::locate(segments, ordinal, held.born())
-                    && let Some(&between) = commits.iter().filter(|&&it| it <= held.born()).max()
-                {
-                    let written = segments[found.segment].first_put(found.row);
-                    let mut first = held.put_version();
-                    first.stamp.0 = first.stamp.0.saturating_sub(written.stamp_rise);
-                    // A copy of a text that was shown already has passed nothing.
-                    let has_passed = |veil: &Veil| between <= written.commit || first < veil.covers_below();
-                    let is_unmarked = document.veiled_mark().is_none();
-                    let all = document.veils(Commit::NEVER).iter();
-                    let late =
-                        all.filter(|it| it.commit <= between || (is_unmarked && it.veil.drafts.is_some()));
-                    veils.extend(
-                        late.map(|it| &it.veil)
-                            .filter(|it| it.version.revision == held.revision() && has_passed(it))
-                            .cloned(),
-                    );
+                let (sealed, doubted) = (document.sealed(&view.seals), document.doubted(&view));
+                let stored = Index::ALL.into_iter().find_map(|index| {
+                    let is_erased = |born| {
+                        document.deaths(index).any(|(its, died)| {
+                            its == born && died <= cut[index] && !retentions[index].holds_see(born, died)
+                        })
+                    };
+                    let withheld =
+                        document.versions_above(index, sealed).take_while(|it| it.revision() <= doubted);
+                    Some((index, withheld.map(Version::born).find(|&born| !is_erased(born))?))
+                });
+                drop(document);
+                let Some((index, born)) = stored else { continue };
+                count.filings += 1;
+                if count.ids.len() < most_ids as usize {
+                    // The row may not be published yet, or may have expired since the cut.
+                    count.ids.extend(with_index!(reader, index, |pinned| pinned
+                        .row(ordinal, born)
+                        .ok()
+                        .map(|(segment, row)| segment.catalog.id(row).to_owned())));
                 }
             }
-            Ok(veils)
+            Ok(count)
         })
     }
 
@@ -91,7 +92,7 @@ impl Store {
         let (table, saved) = (&self.documents.table, self.checkpointed().keyword);
         let all = Commits::from_fn(|_| Commit::NEVER);
         let mut facts = Vec::new();
-        for ordinal in table.unusual.veiled.members() {
+        for ordinal in table.unusual.with_doubts.members() {
             let document = table.lock(ordinal);
             let deleted = document.deleted(Index::Keyword, Commit::NEVER);
             let doubts = document.doubts_above(&View { at: all, seals: all }, deleted);

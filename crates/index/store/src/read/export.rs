@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_core::{
-    Commit, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Veil, View,
+    Commit, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, View,
     record::{Delete, Put},
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
@@ -60,7 +60,7 @@ impl Store {
         })
     }
 
-    /// The stamp that a put must pass to beat each latest version, removal and veil of its own revision. It is one pass over the table.
+    /// The stamp that a put must pass to beat each latest version and removal of its own revision. It is one pass over the table.
     pub fn highest_stamps(&self) -> PerIndex<PutStamp> {
         let table = &self.documents.table;
         let mut highest = PerIndex::<PutStamp>::default();
@@ -71,9 +71,6 @@ impl Store {
                 let latest = document.latest(index).map(|it| it.stamp);
                 highest[index] = removed.chain(latest).fold(highest[index], Ord::max);
             }
-            let of_veils = document.veils(Commit::NEVER).iter().map(|noted| noted.veil.version.stamp);
-            // No put is meant to beat a veil over a whole revision.
-            highest.keyword = of_veils.filter(|&stamp| stamp < PutStamp::MAX).fold(highest.keyword, Ord::max);
         }
         highest
     }
@@ -96,8 +93,6 @@ impl Store {
             let mut stocked =
                 Stocked { key, is_held: held.is_some(), deleted_revision, removed, ..Stocked::default() };
             if index == Index::Keyword {
-                stocked.veils = document.needed_veils(at).map(|noted| noted.veil.clone()).collect();
-                stocked.is_veiled = held.is_some_and(|text| document.is_veiled(text, at));
                 let commits = Commits::from_fn(|_| at);
                 let doubts =
                     document.doubts_above(&View { at: commits, seals: commits }, document.deleted(index, at));
@@ -170,20 +165,6 @@ impl Store {
             Some(Delete { key: document.key, revision: newest.revision.get() })
         };
         (0..table.length()).map(Ordinal).filter_map(unsaved).collect()
-    }
-
-    /// The veils that have been noted since the keyword index's last checkpoint, applied or not.
-    pub fn unsaved_veils(&self) -> Vec<Veil> {
-        let table = &self.documents.table;
-        let saved = self.checkpointed().keyword;
-        let mut veils = Vec::new();
-        for ordinal in table.unusual.veiled.members() {
-            let document = table.lock(ordinal);
-            veils.extend(
-                document.needed_veils(Commit::NEVER).filter(|it| it.commit > saved).map(|it| it.veil.clone()),
-            );
-        }
-        veils
     }
 
     /// The puts of the first keys: at least one, and as many as fit in a reply.

@@ -15,7 +15,6 @@ mod prepare;
 mod rows;
 mod titles;
 mod upkeep;
-mod vector_marks;
 
 pub use budget::Budget;
 pub use long_texts::LongTexts;

@@ -115,7 +115,7 @@ impl Reader<'_> {
         let (at, seals) = (self.view.at.keyword, &self.view.seals);
         let (ordinal, mut versions) = self.documents.look_up(key, |document, ordinal| {
             let undeleted = document.versions_above(Index::Keyword, document.sealed(seals));
-            let unsealed = undeleted.filter(|it| it.born() <= at && !document.is_veiled(it, seals.keyword));
+            let unsealed = undeleted.filter(|it| it.born() <= at);
             Some((ordinal?, Vec::from_iter(unsealed.map(|it| (it.born(), it.put_version())))))
         })?;
         versions.sort_unstable();
@@ -135,8 +135,7 @@ impl Reader<'_> {
             let text = segment.format.text.text(row);
             *bytes += id.len() + text.len();
             let (digest, is_held) = (Digest::of(&text, fields), at < segment.died(row));
-            let drafts = segment.catalog.drafts.get(row).0.map(FromIterator::from_iter);
-            ReadableRow { version, fields: fields.into(), digest, drafts, is_held }
+            ReadableRow { version, fields: fields.into(), digest, drafts: None, is_held }
         });
         Some(FilingRows { key, rows: described.collect(), id })
     }

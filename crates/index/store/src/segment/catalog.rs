@@ -1,4 +1,4 @@
-//! The store's own sections of a segment: whose each row is, and the deletes, veils and removals of the segment's commits.
+//! The store's own sections of a segment: whose each row is, and the deletes and facts of the segment's commits.
 
 use std::{
     io::{self, Write},
@@ -10,7 +10,7 @@ use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
 
-use super::{CommitList, drafts::DraftSections, versions::VersionSections, written::WrittenSections};
+use super::{CommitList, versions::VersionSections, written::WrittenSection};
 use crate::{
     table::{Version, packed::PackedCommit},
     tombstones::{Carried, TombstoneSection},
@@ -50,11 +50,11 @@ pub struct Catalog {
     pub span: Span,
     keys: Paged,
     versions: VersionSections,
-    pub written: WrittenSections,
-    pub drafts: DraftSections,
+    pub written: WrittenSection,
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
+    /// Only earlier releases made any.
     pub veils: CommitList<Veil>,
     pub facts: CommitList<FilingFact>,
     pub removals: CommitList<Removal>,
@@ -95,8 +95,7 @@ impl Catalog {
             span: Span { first: first.get(), last: last.get() },
             keys: sections.paged("s.keys")?,
             versions: VersionSections::open(sections)?,
-            written: WrittenSections::open(sections),
-            drafts: DraftSections::open(sections),
+            written: WrittenSection::open(sections),
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
@@ -152,7 +151,7 @@ impl Catalog {
 
     /// The mean over all rows, since ids are short and finding one's length would miss the cache.
     pub fn row_bytes(&self) -> u64 {
-        let versions = self.versions.bytes() + self.written.bytes() + self.drafts.bytes();
+        let versions = self.versions.bytes() + self.written.bytes();
         ((self.keys.len() + versions + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
     }
 }

@@ -1,7 +1,6 @@
 //! Where a segment keeps the rows that searches have found to be dead or sealed, for later searches to skip.
 //!
-//! Only a vector under a veil can come back, with a public text, or a row under a doubt, with a settlement.
-//! So a set that has such rows is dropped when one arrives.
+//! Only a row under a doubt can come back, with a settlement. So a set that has such rows is dropped when one arrives.
 
 use std::sync::Arc;
 
@@ -16,8 +15,8 @@ const STRAYS_KEPT_COMMITS: u64 = 32;
 struct GoneRows {
     from: PerIndex<Commit>,
     rows: Arc<FixedBitSet>,
-    /// The earliest keyword commit at which one of them was found to be a vector under a veil or a row under a doubt, or never.
-    veiled_at: Commit,
+    /// The earliest keyword commit at which one of them was found to be under a doubt, or never.
+    doubted_at: Commit,
 }
 
 /// What searches have learnt of a segment's dead and sealed rows.
@@ -47,26 +46,26 @@ impl Gone {
         }
     }
 
-    pub fn at(&self, at: PerIndex<Commit>, last_text_under_veil: Commit) -> Option<Arc<FixedBitSet>> {
+    pub fn at(&self, at: PerIndex<Commit>, last_release: Commit) -> Option<Arc<FixedBitSet>> {
         let known = self.rows.load();
         let known = known.as_deref()?;
-        (at.reaches(&known.from) && last_text_under_veil <= known.veiled_at).then(|| known.rows.clone())
+        (at.reaches(&known.from) && last_release <= known.doubted_at).then(|| known.rows.clone())
     }
 
     /// Of two searches that add at once, one may lose its rows, and a later search will find them again.
-    pub fn add(&self, at: PerIndex<Commit>, last_text_under_veil: Commit, found: &[u32], may_return: bool) {
-        let known = self.rows.load_full().filter(|known| last_text_under_veil <= known.veiled_at);
-        let empty = || Arc::new(GoneRows { from: at, rows: Arc::default(), veiled_at: Commit::NEVER });
+    pub fn add(&self, at: PerIndex<Commit>, last_release: Commit, found: &[u32], may_return: bool) {
+        let known = self.rows.load_full().filter(|known| last_release <= known.doubted_at);
+        let empty = || Arc::new(GoneRows { from: at, rows: Arc::default(), doubted_at: Commit::NEVER });
         let known = known.unwrap_or_else(empty);
         let mut rows = (*known.rows).clone();
         rows.extend(found.iter().map(|&row| row as usize));
         // Rows that were known must not put the commits forward, or searches that trail could never use the set.
         if rows.count_ones(..) >= known.rows.count_ones(..) + Self::LEAST_KEPT {
-            let veiled_at = if may_return { known.veiled_at.min(at.keyword) } else { known.veiled_at };
+            let doubted_at = if may_return { known.doubted_at.min(at.keyword) } else { known.doubted_at };
             self.rows.store(Some(Arc::new(GoneRows {
                 from: known.from.merge(at),
                 rows: Arc::new(rows),
-                veiled_at,
+                doubted_at,
             })));
         }
     }

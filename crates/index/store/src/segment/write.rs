@@ -4,13 +4,11 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, Veil, record::Put};
+use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{
-    Catalog, CommitList, Drafts, Segment, Span, Written, drafts::DraftSections, written::WrittenSections,
-};
+use super::{Catalog, CommitList, Segment, Span, written::WrittenSection};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
@@ -21,8 +19,7 @@ use crate::{
 pub struct NewRow<'a> {
     pub ordinal: Ordinal,
     pub version: &'a Version,
-    pub written: Written,
-    pub drafts: Drafts,
+    pub written: Commit,
     pub put: &'a Put,
 }
 
@@ -30,7 +27,6 @@ pub struct NewRow<'a> {
 #[derive(Clone, Default)]
 pub struct NewSeals {
     pub tombstones: Vec<StoredTombstone>,
-    pub veils: Vec<(Commit, Veil)>,
     pub facts: Vec<(Commit, FilingFact)>,
     pub removals: Vec<(Commit, Removal)>,
     pub carried: Vec<(Commit, Carried)>,
@@ -39,10 +35,7 @@ pub struct NewSeals {
 impl NewSeals {
     /// Only a row carries tombstones, so those don't count.
     pub fn is_empty(&self) -> bool {
-        self.tombstones.is_empty()
-            && self.veils.is_empty()
-            && self.facts.is_empty()
-            && self.removals.is_empty()
+        self.tombstones.is_empty() && self.facts.is_empty() && self.removals.is_empty()
     }
 }
 
@@ -50,7 +43,7 @@ impl NewSeals {
 pub fn build<F: Format>(
     span: Span,
     rows: &[NewRow<'_>],
-    NewSeals { tombstones, veils, facts, removals, carried }: &NewSeals,
+    NewSeals { tombstones, facts, removals, carried }: &NewSeals,
 ) -> io::Result<Segment<F>> {
     let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
     // All that a vector index needs, and a good start for a keyword segment.
@@ -62,11 +55,9 @@ pub fn build<F: Format>(
         let (keys, ids) =
             (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
         Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
-        WrittenSections::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
-        DraftSections::write(ordered.clone().map(|row| row.drafts.clone()), &mut out)?;
+        WrittenSection::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
-        CommitList::write(veils, &mut out)?;
         CommitList::write(facts, &mut out)?;
         CommitList::write(removals, &mut out)?;
         CommitList::write(carried, &mut out)?;
@@ -133,7 +124,7 @@ impl<'a, F: Format> Merge<'a, F> {
         }
     }
 
-    /// Writes exactly the rows and deletes that a readable commit can see, and all the veils and removals.
+    /// Writes exactly the rows and deletes that a readable commit can see, and all the facts.
     pub fn write(&mut self, mut out: SectionWriter<'_>) -> io::Result<()> {
         let visible = |input: &Arc<Segment<F>>| -> Vec<u32> {
             let is_own = |&row: &u32| self.only.is_none_or(|slots| slots.contains(input.catalog.key(row)));
@@ -166,12 +157,8 @@ impl<'a, F: Format> Merge<'a, F> {
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, keys, versions, ids, &mut out)?;
         let written =
-            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].first_put(row)));
-        WrittenSections::write(written, &mut out)?;
-        DraftSections::write(
-            rows().map(|(input, row)| self.inputs[input].catalog.drafts.get(row)),
-            &mut out,
-        )?;
+            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].written(row)));
+        WrittenSection::write(written, &mut out)?;
         let catalogs = || self.inputs.iter().map(|input| &input.catalog);
         let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
         let is_kept = |it: &&StoredTombstone| {

@@ -3,14 +3,15 @@
 //! Only births, deletes and [removals](super::removals) are recorded. A version ends when the next is born, a tombstone covers
 //! it or a removal follows it, so forgetting a version stretches the one before it over commits that nobody can read any more.
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_core::{
     Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutVersion, Revision, Timestamp, View,
 };
 
 use super::{
-    Tombstone, Tombstones, add_tombstone,
-    veils::Veils,
+    NotedRemoval, Tombstone, Tombstones, add_tombstone,
+    doubts::Doubts,
     version::{Cuts, Version},
 };
 use crate::retention::Retention;
@@ -21,8 +22,6 @@ pub struct Contender {
     pub version: PutVersion,
     /// The store itself puts the held row again, as when it moves to a new codebook. Only such a put wins a tie.
     pub is_move: bool,
-    /// The index holds a text with stamp 0, whose fields show that it is veiled.
-    pub follows_veiled_text: bool,
 }
 
 /// What decides which arrivals of a document's revisions can be joined.
@@ -41,8 +40,6 @@ pub struct Born {
     pub replaced: Option<Version>,
     /// The index had an earlier version, held or deleted.
     pub has_predecessor: bool,
-    /// A readable commit may see a version from before that one.
-    pub has_readable_past: bool,
     /// Some index has a tombstone of the document.
     pub follows_a_delete: bool,
 }
@@ -58,7 +55,15 @@ pub struct Document {
     pub(super) latest: PerIndex<Version>,
     pub(super) earlier: SmallVec<[(Index, Version); PACKED_PAST]>,
     pub(super) tombstones: Tombstones,
-    pub(super) veils: Option<Box<Veils>>,
+    pub(super) facts: Option<Box<Facts>>,
+}
+
+/// What few documents have.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Facts {
+    pub doubts: Doubts,
+    /// By index and then commit.
+    pub removals: Vec<NotedRemoval>,
 }
 
 impl Document {
@@ -66,11 +71,26 @@ impl Document {
         Self { key, ..Self::default() }
     }
 
-    /// Whether it has no version, tombstone or veil.
+    /// Whether it has no version, tombstone or fact.
     pub fn is_blank(&self) -> bool {
         self.tombstones.is_empty()
-            && !self.has_veils()
+            && !self.has_facts()
             && Index::ALL.into_iter().all(|index| self.latest(index).is_none())
+    }
+
+    /// Whether it has a [doubt](super::doubts), a settlement or a [removal](super::removals).
+    pub fn has_facts(&self) -> bool {
+        self.facts.is_some()
+    }
+
+    /// Whether one of its latest versions has been removed, or is withheld in some view.
+    pub(super) fn may_hide_latest(&self) -> bool {
+        let is_taken = |index| {
+            self.latest(index).is_some_and(|it| {
+                self.removed_by(index, it).is_some() || it.revision() <= self.ever_doubted()
+            })
+        };
+        self.has_facts() && Index::ALL.into_iter().any(is_taken)
     }
 
     pub fn latest(&self, index: Index) -> Option<&Version> {
@@ -178,61 +198,26 @@ impl Document {
     fn unsealed_above(&self, view: &View, doubted: Revision) -> PerIndex<Option<&Version>> {
         // An index's own deletes are among the seals, which are never behind the pinned commits.
         let sealed = self.sealed(&view.seals).max(doubted);
-        let undeleted = PerIndex::from_fn(|index| {
+        PerIndex::from_fn(|index| {
             self.unremoved_at(index, view.at[index]).filter(|version| version.revision() > sealed)
-        });
-        if !self.has_veils() {
-            return undeleted;
-        }
-        // A covered keyword version is never above this.
-        let veiled = match undeleted.keyword {
-            Some(text) if !self.is_veiled(text, view.seals.keyword) => Revision(0),
-            _ => self.veiled_through(view.seals.keyword).vectors,
-        };
-        PerIndex::from_fn(|index| {
-            let sealed_before = self.sealed_before(index, view.seals.keyword);
-            undeleted[index].filter(|it| it.revision() > veiled && it.born() >= sealed_before)
         })
     }
 
-    /// The unsealed versions that make the document missing from an index that lacks it. Each comes with the revision up
-    /// to which its index's arrivals don't count. Vectors that a public text uses again are not among them, since the
-    /// document only came back with that text.
-    pub fn awaiting_others(&self, view: &View) -> PerIndex<Option<(&Version, Revision)>> {
-        let versions = self.kept(view);
-        let sealed = self.sealed(&view.seals);
-        let veiled = self.veiled_through(view.seals.keyword);
-        PerIndex::from_fn(|index| {
-            let cut = sealed.max(veiled.of(index));
-            versions[index].filter(|version| version.revision() > cut).map(|version| (version, cut))
-        })
-    }
-
-    /// Those of [`Self::awaiting_others`] that no doubt hides, if `index` shows no version.
+    /// The shown versions that make the document missing from `index`, if that shows none. Each comes with the revision up
+    /// to which its arrivals don't count.
     pub fn awaiting(&self, index: Index, view: &View) -> PerIndex<Option<(&Version, Revision)>> {
-        let doubted = self.doubted(view);
-        let own_cut = match self.kept(view)[index] {
+        let (doubted, kept) = (self.doubted(view), self.kept(view));
+        let cut = match kept[index] {
             Some(own) if own.revision() > doubted => return PerIndex::default(),
             Some(_) => doubted,
-            None => Revision(0),
+            None => self.sealed(&view.seals),
         };
-        self.awaiting_others(view).map(|other| {
-            other.filter(|(it, _)| it.revision() > doubted).map(|(it, cut)| (it, cut.max(own_cut)))
-        })
+        kept.map(|other| other.filter(|it| it.revision() > doubted).map(|it| (it, cut)))
     }
 
     /// If `index` shows no version of the document and another does: since when.
-    pub fn lacked_since(&self, index: Index, view: &View) -> Option<Timestamp> {
-        self.awaiting(index, view).values().flatten().map(|&(version, cut)| version.since(cut)).min()
-    }
-
-    /// The same, unless the view has a draft's vectors, and only their later replacement has sealed them.
     pub fn missing_since(&self, index: Index, view: &View) -> Option<Timestamp> {
-        let is_replaced = view.at[index] < self.sealed_before(index, view.seals.keyword)
-            && self
-                .unremoved_at(index, view.at[index])
-                .is_some_and(|it| it.revision() > self.sealed(&view.seals));
-        self.lacked_since(index, view).filter(|_| !is_replaced)
+        self.awaiting(index, view).values().flatten().map(|&(version, cut)| version.since(cut)).min()
     }
 
     /// Applies a put, unless it is deleted or its version is no higher than a held or removed one. The commit's deletes must have been
@@ -241,7 +226,7 @@ impl Document {
         &mut self,
         index: Index,
         stamp: &CommitStamp,
-        Contender { version: put, is_move, follows_veiled_text }: Contender,
+        Contender { version: put, is_move }: Contender,
         Joining { oldest, waivers }: &Joining,
     ) -> Option<Born> {
         let deleted = self.deleted(index, stamp.commit);
@@ -257,14 +242,6 @@ impl Document {
         }
         let version = match &replaced {
             None => Version::first(stamp, put),
-            // As after a delete, the time of a sealed put must not count for its public successor.
-            Some(old)
-                if index == Index::Keyword
-                    && !is_move
-                    && (follows_veiled_text || self.is_plainly_veiled(old.put_version(), stamp.commit)) =>
-            {
-                Version::first(stamp, put)
-            }
             Some(same) if same.revision() == put.revision => same.repeated(stamp.commit, put.stamp),
             Some(lower) => {
                 let cuts =
@@ -273,15 +250,8 @@ impl Document {
             }
         };
         let has_predecessor = self.latest(index).is_some();
-        let has_readable_past = !self.earlier(index).is_empty();
         self.insert_version(index, version.clone());
-        Some(Born {
-            version,
-            replaced,
-            has_predecessor,
-            has_readable_past,
-            follows_a_delete: !self.tombstones.is_empty(),
-        })
+        Some(Born { version, replaced, has_predecessor, follows_a_delete: !self.tombstones.is_empty() })
     }
 
     /// A view from `oldest` on in which some index lacks the document has sealed the revisions up to this.
@@ -400,7 +370,6 @@ impl Document {
             None => drop(self.tombstones.drain(start..first_kept)),
         }
 
-        self.prune_verdicts();
         if self.earlier.len() < self.earlier.capacity() / 4 {
             self.earlier.shrink_to_fit();
         }
@@ -413,10 +382,6 @@ impl Contender {
     /// A writer's put that was sent just before the commit that has it.
     pub fn sent_before(commit: Commit, revision: u64) -> Self {
         let stamp = tidemark_core::PutStamp::after(Commit(commit.0 - 1));
-        Self {
-            version: PutVersion { revision: Revision(revision), stamp },
-            is_move: false,
-            follows_veiled_text: false,
-        }
+        Self { version: PutVersion { revision: Revision(revision), stamp }, is_move: false }
     }
 }

@@ -1,9 +1,9 @@
 //! A document as the table keeps it: one cache line, which is all that most documents ever need.
 //!
-//! The line starts with the key and the births of the latest versions. For a document with no deletes, no veil in force and no
+//! The line starts with the key and the births of the latest versions. For a document with no deletes, no doubt in force and no
 //! version newer than the view, that settles eligibility. Everything else is read seldom, so it is kept as
 //! differences, in varints: the indexes mostly have the same revision, at about the same time. A long history
-//! stays unpacked, as every change would have to rewrite it. A few veils are packed on the heap, after all else.
+//! stays unpacked, as every change would have to rewrite it. A few facts are packed on the heap, after all else.
 
 use std::ops::{Deref, DerefMut};
 
@@ -63,8 +63,8 @@ impl Outline {
     const LATE_BIRTHS: u8 = 2;
     /// Some version has arrivals between its first and its own, so the body ends with those of every version.
     const BETWEEN: u8 = 64;
-    /// Veils may hide its latest versions.
-    const VEILED: u8 = 128;
+    /// A doubt or a removal may hide its latest versions.
+    const HIDDEN: u8 = 128;
 
     fn of(document: &Document) -> Self {
         let latest = || Index::ALL.into_iter().filter_map(|index| document.latest(index));
@@ -80,7 +80,7 @@ impl Outline {
             flags
                 | counts
                 | flag(has_between, Self::BETWEEN)
-                | flag(document.is_still_veiled(), Self::VEILED),
+                | flag(document.may_hide_latest(), Self::HIDDEN),
         )
     }
 
@@ -103,7 +103,7 @@ impl Outline {
     /// Whether each index holds its latest version from the birth that the line gives.
     #[inline]
     fn is_plain(self) -> bool {
-        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS | Self::VEILED)
+        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS | Self::HIDDEN)
     }
 }
 
@@ -232,8 +232,8 @@ impl<'a> Locked<'a> {
         match std::mem::take(&mut stored.body) {
             Body::Long(bytes) => {
                 let bytes = bytes.into_inner();
-                if let veils @ [_, ..] = unpack(stored, &bytes, unpacked) {
-                    unpacked.veils = Some(postcard::from_bytes(veils).expect("the entry packed them"));
+                if let facts @ [_, ..] = unpack(stored, &bytes, unpacked) {
+                    unpacked.facts = Some(postcard::from_bytes(facts).expect("the entry packed them"));
                 }
                 stored.body = Body::Long(Unalign::new(bytes));
             }
@@ -250,7 +250,7 @@ impl<'a> Locked<'a> {
 
     fn note_if_unusual(&self, before: Outline, after: Outline) {
         let Some((unusual, ordinal)) = self.unusual else { return };
-        if after.tombstones() > 0 || self.has_veils() {
+        if after.tombstones() > 0 || self.has_facts() {
             unusual.note_seals(ordinal, self);
         }
         if before.is_revised() != after.is_revised() {
@@ -271,11 +271,11 @@ impl<'a> Locked<'a> {
         let mut buffer = [0; MAX_PACKED_BYTES];
         let length = pack(self, outline, &mut buffer);
         self.stored.body = match buffer.first_chunk() {
-            _ if outline.has(Outline::BETWEEN) || self.has_veils() => {
+            _ if outline.has(Outline::BETWEEN) || self.has_facts() => {
                 let between = versions(self).flat_map(|version| &version.between);
-                let veils =
-                    self.veils.as_ref().map(|it| postcard::to_stdvec(it).expect("they are plain data"));
-                let bytes = buffer[..length].iter().chain(between).chain(veils.iter().flatten());
+                let facts =
+                    self.facts.as_ref().map(|it| postcard::to_stdvec(it).expect("they are plain data"));
+                let bytes = buffer[..length].iter().chain(between).chain(facts.iter().flatten());
                 Body::Long(Unalign::new(bytes.copied().collect()))
             }
             Some(&inline) if length <= INLINE_BYTES => Body::Inline(inline),
@@ -312,13 +312,11 @@ impl Drop for Locked<'_> {
     }
 }
 
-/// Whether its history is too long to be packed. A document whose rows are veiled also stays unpacked, since searches read
-/// its veils. That lasts until a correction or an erasure.
+/// Whether its history is too long to be packed. A document whose rows are withheld also stays unpacked, since searches read
+/// its doubts.
 fn is_long(document: &Document) -> bool {
-    document.earlier.len().max(document.tombstones.len()).max(document.veils(Commit::NEVER).len())
-        > PACKED_PAST
-        || document.doubt_facts() > PACKED_PAST
-        || document.is_still_veiled() && Index::ALL.into_iter().any(|index| document.latest(index).is_some())
+    document.earlier.len().max(document.tombstones.len()).max(document.doubt_facts()) > PACKED_PAST
+        || document.may_hide_latest()
 }
 
 fn versions(document: &Document) -> impl Iterator<Item = &Version> {
@@ -440,7 +438,7 @@ mod tests {
                 let stamps =
                     [PutStamp::ZERO, PutStamp::at(sent), PutStamp::before(sent), PutStamp(random.random())];
                 let version = PutVersion { revision, stamp: stamps[random.random_range(0..4)] };
-                let put = Contender { version, is_move: false, follows_veiled_text: false };
+                let put = Contender { version, is_move: false };
                 let change = |document: &mut Document| match action {
                     0 if revision > document.deleted(index, at.commit) => {
                         document.insert_tombstone(index, at.commit, revision);
@@ -512,12 +510,7 @@ mod tests {
         for (index, offset) in Index::ALL.into_iter().zip([1 << 36, 1 << 34, 1 << 37]) {
             let version = PutVersion { revision: Revision(1), stamp: PutStamp::at(Commit(offset)) };
             let at = stamp(90_000_000, 1_800_000_000_000 + 5_000 * index as i64);
-            entry.lock().put(
-                index,
-                &at,
-                Contender { version, is_move: false, follows_veiled_text: false },
-                &Joining::default(),
-            );
+            entry.lock().put(index, &at, Contender { version, is_move: false }, &Joining::default());
         }
         assert!(matches!(entry.0.lock().body, Body::Inline(_)));
     }

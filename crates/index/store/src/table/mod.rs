@@ -16,8 +16,6 @@ mod removals;
 mod tombstone;
 mod unusual;
 mod varints;
-mod vector_marks;
-mod veils;
 mod version;
 
 use std::sync::{
@@ -35,7 +33,6 @@ use tidemark_core::{Commit, DocKey, Index, View};
 use tidemark_segment::prefetch;
 pub use tombstone::{Tombstone, Tombstones, add_tombstone};
 use unusual::Unusual;
-pub use vector_marks::VectorRows;
 pub use version::{FixedVersion, Version};
 
 /// A document's place in the table. It differs between replicas and restarts, so no answer may depend on it.

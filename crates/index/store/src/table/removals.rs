@@ -1,9 +1,7 @@
-//! The rows that erasures have taken from a veiled document.
+//! The rows that erasures of 0.4.0 and 0.5.0 took from a veiled document. Their files, logs and backups still say so.
 //!
-//! A delete would seal the row's whole revision and all below it, which is more than a veil does. A *removal* only ends the
-//! row: the index then holds nothing, and the veils go on deciding what is sealed. So a correction may keep its revision.
-//!
-//! A removal is remembered for good, since the puts that had lost to its row must not win once that is gone. Backups carry it too.
+//! A *removal* only ends the row: the index then holds nothing, and the veil, which is now a doubt, goes on hiding the revision.
+//! It is remembered for good, since the puts that had lost to its row must not win once that is gone.
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, Index, PutStamp, PutVersion};
@@ -34,13 +32,19 @@ impl NotedRemoval {
 impl Document {
     /// Oldest first.
     pub fn removals(&self, index: Index) -> &[NotedRemoval] {
-        let all = self.veils.as_ref().map_or(&[][..], |veils| &veils.removals);
+        let all = self.facts.as_ref().map_or(&[][..], |facts| &facts.removals);
         &all[all.partition_point(|it| it.index < index)..all.partition_point(|it| it.index <= index)]
+    }
+
+    /// Whether it has a removal and a remembered version, so that the removal may be why some view finds it missing.
+    pub(super) fn is_parted_by_a_removal(&self) -> bool {
+        self.facts.as_ref().is_some_and(|facts| !facts.removals.is_empty())
+            && Index::ALL.into_iter().any(|index| self.latest(index).is_some())
     }
 
     /// Adds one, in any order. It ends whatever the index held before its commit.
     pub fn add_removal(&mut self, removal: NotedRemoval) {
-        let all = &mut self.veils.get_or_insert_default().removals;
+        let all = &mut self.facts.get_or_insert_default().removals;
         let place = all.partition_point(|it| (it.index, it.commit) < (removal.index, removal.commit));
         all.insert(place, removal);
     }

@@ -1,11 +1,11 @@
-//! Which documents have sealed rows, veils or several revisions. A count or an erasure looks at these few, and takes the
+//! Which documents have sealed rows, doubts or several revisions. A count or an erasure looks at these few, and takes the
 //! others on trust.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use tidemark_core::{Commit, Index, Revision};
+use tidemark_core::{Commit, Doubt, Index, Revision};
 
-use super::{Document, Lazy, Ordinal, Version, filled};
+use super::{Document, Lazy, Ordinal, Version, doubts::all_noted, filled};
 
 /// 128 KiB of bits.
 const CHUNK_ORDINALS: usize = 1 << 20;
@@ -13,24 +13,22 @@ const CHUNK_ORDINALS: usize = 1 << 20;
 /// A document's bits change under its entry's lock, and so before any view can include the change.
 #[derive(Default)]
 pub struct Unusual {
-    /// Those of which some index remembers a version that a delete covers, or that a veil covers for good.
+    /// Those of which some index remembers a version that a delete covers.
     pub sealed: OrdinalSet,
     /// Those with such a keyword version that a commit from `floor` on can see. Unlike `sealed`, it empties under a hold.
     recently_sealed: OrdinalSet,
     /// The keyword index's floor. It only rises, and does so before any bit is cleared on its account.
     floor: AtomicU64,
-    /// Those with veils.
-    pub veiled: OrdinalSet,
-    /// Those for which a vector mark may be due.
-    pub unmarked: OrdinalSet,
-    /// The last keyword commit with a veil or a mark. It rises before any bit is cleared on its account.
-    last_veiling: AtomicU64,
-    /// Those that a doubt hides in some view, unless their veils do so too and no admin need know.
+    /// Those with doubts or settlements.
+    pub with_doubts: OrdinalSet,
+    /// Those of which some view withholds a remembered version.
     pub doubted: OrdinalSet,
-    /// Those of which a doubt hides some remembered versions, but not all.
-    pub parted_by_doubts: OrdinalSet,
-    /// Those that await an admin's word, and their number.
-    undecided: (OrdinalSet, AtomicU64),
+    /// Those that a doubt or a removal may have made missing from an index. The gaps know of neither.
+    pub parted: OrdinalSet,
+    /// Those that await an admin's word, by all that has been noted.
+    pub withheld: CountedSet,
+    /// The same, for a doubt that stands for a seal of an earlier release.
+    pub withheld_by_upgrade: CountedSet,
     has_had_seals: AtomicBool,
     /// Those with an earlier version, or whose latest versions differ in revision.
     pub revised: OrdinalSet,
@@ -39,52 +37,32 @@ pub struct Unusual {
 impl Unusual {
     pub(super) fn note_seals(&self, ordinal: Ordinal, document: &Document) {
         let deleted = document.all_sealed();
-        let is_sealed_text =
-            |version: &Version| version.revision() <= deleted || document.veiled_at(version).is_some();
+        let is_sealed_text = |version: &Version| version.revision() <= deleted;
         let is_deleted = |index| {
             document.versions_above(index, Revision(0)).next().is_some_and(|it| it.revision() <= deleted)
         };
-        let highest = deleted.max(document.veiled_through(Commit::NEVER).vectors);
-        let texts =
-            document.versions_above(Index::Keyword, Revision(0)).take_while(|it| it.revision() <= highest);
-        let last_sealed = texts.filter(|version| is_sealed_text(version)).last();
+        let texts = document.versions_above(Index::Keyword, Revision(0));
+        let last_sealed = texts.take_while(|version| is_sealed_text(version)).last();
         let floor = Commit(self.floor.load(Ordering::SeqCst));
         let is_recent = last_sealed.is_some_and(|version| version.born() > floor)
             || document.held(Index::Keyword, floor).is_some_and(is_sealed_text);
-        self.sealed.set(ordinal, last_sealed.is_some() || Index::ALL.into_iter().any(is_deleted));
+        self.sealed.set(ordinal, Index::ALL.into_iter().any(is_deleted));
         self.recently_sealed.set(ordinal, is_recent);
-        self.veiled.set(ordinal, document.has_veils());
-        self.unmarked.set(ordinal, document.may_lack_marks());
-        self.doubted.set(ordinal, document.has_telling_doubt());
-        self.parted_by_doubts.set(ordinal, document.is_parted_by_a_doubt());
-        let ((undecided, count), is_undecided) = (&self.undecided, document.is_undecided());
-        if undecided.contains(ordinal) != is_undecided {
-            undecided.set(ordinal, is_undecided);
-            match is_undecided {
-                true => count.fetch_add(1, Ordering::Relaxed),
-                false => count.fetch_sub(1, Ordering::Relaxed),
-            };
-        }
+        self.with_doubts.set(ordinal, document.doubt_facts() > 0);
+        self.doubted.set(ordinal, document.has_doubted_version());
+        self.parted.set(ordinal, document.is_parted_by_a_doubt() || document.is_parted_by_a_removal());
+        let at_work = || document.doubts_at_work(&all_noted());
+        let is_withheld = document.has_facts() && at_work().next().is_some();
+        self.withheld.set(ordinal, is_withheld);
+        self.withheld_by_upgrade.set(ordinal, is_withheld && at_work().any(Doubt::is_of_upgrade));
         if !self.has_had_seals() {
             self.has_had_seals.store(true, Ordering::Release);
         }
     }
 
-    pub fn undecided(&self) -> u64 {
-        self.undecided.1.load(Ordering::Relaxed)
-    }
-
-    /// Whether any entry has had a tombstone or a veil since the store was opened.
+    /// Whether any entry has had a tombstone or a doubt since the store was opened.
     pub fn has_had_seals(&self) -> bool {
         self.has_had_seals.load(Ordering::Acquire)
-    }
-
-    pub fn note_veiling(&self, commit: Commit) {
-        self.last_veiling.fetch_max(commit.0, Ordering::SeqCst);
-    }
-
-    pub fn last_veiling(&self) -> Commit {
-        Commit(self.last_veiling.load(Ordering::SeqCst))
     }
 
     pub fn raise_floor(&self, floor: Commit) {
@@ -100,6 +78,25 @@ impl Unusual {
         } else {
             self.sealed.members().take(most).collect()
         }
+    }
+}
+
+#[derive(Default)]
+pub struct CountedSet(OrdinalSet, AtomicU64);
+
+impl CountedSet {
+    fn set(&self, ordinal: Ordinal, is_member: bool) {
+        if self.0.contains(ordinal) != is_member {
+            self.0.set(ordinal, is_member);
+            match is_member {
+                true => self.1.fetch_add(1, Ordering::Relaxed),
+                false => self.1.fetch_sub(1, Ordering::Relaxed),
+            };
+        }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.1.load(Ordering::Relaxed)
     }
 }
 

@@ -230,17 +230,6 @@ impl Version {
         all
     }
 
-    /// Ascending. [`Self::since`] is the same for all the seals from one of these up to the next.
-    pub fn arrived_revisions(&self) -> impl Iterator<Item = Revision> {
-        self.arrivals().into_iter().map(|arrival| arrival.revision)
-    }
-
-    /// Whether the index may have had a revision above `above`, and through `through`. A readable commit must see `above`.
-    pub(super) fn may_follow(&self, above: Revision, through: Revision) -> bool {
-        let next = self.arrivals().into_iter().find(|arrival| arrival.revision > above);
-        above < through && next.is_some_and(|next| next.revision <= through || next.last_time > next.time)
-    }
-
     /// Since when the index has had the document, if revisions up to `sealed` don't count.
     pub fn since(&self, sealed: Revision) -> Timestamp {
         if self.first_revision() > sealed {

@@ -60,7 +60,7 @@ impl RowFilter for Remaining<'_> {
 impl<F: IndexFormat> Pass<'_, F> {
     /// Some of a segment's rows that are dead or sealed at the pinned commits.
     pub fn rows_to_skip(&self, segment: usize) -> Option<Arc<FixedBitSet>> {
-        self.segments[segment].gone.at(self.reader.view.at, self.reader.documents.last_text_under_veil())
+        self.segments[segment].gone.at(self.reader.view.at, self.reader.documents.last_release())
     }
 
     /// Takes a row that the index does not hold at the view, and notes it if it has died.
@@ -96,11 +96,8 @@ impl<F: IndexFormat> Pass<'_, F> {
         };
         for (segment, rows) in self.segments.iter().zip(&self.weeded) {
             if rows.len() >= Gone::LEAST_KEPT && Index::ALL.into_iter().all(is_readable) {
-                let is_veiled = |&row: &u32| documents.table.unusual.veiled.contains(segment.ordinal(row));
                 let is_doubted = |&row: &u32| documents.table.unusual.doubted.contains(segment.ordinal(row));
-                let may_return =
-                    F::INDEX != Index::Keyword && rows.iter().any(is_veiled) || rows.iter().any(is_doubted);
-                segment.gone.add(at, documents.last_text_under_veil(), rows, may_return);
+                segment.gone.add(at, documents.last_release(), rows, rows.iter().any(is_doubted));
             }
         }
     }

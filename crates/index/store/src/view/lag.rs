@@ -88,24 +88,19 @@ impl Reader<'_> {
         oldest
     }
 
-    /// `since` can be too early to show that a seal has left only revisions from after the waiver. And a seal after the
-    /// waiver may be what made the document missing, unless the index had no revision for it to take.
+    /// `since` can be too early to show that a seal has left only revisions from after the waiver. And a seal or a doubt
+    /// after the waiver may be what made the document missing, unless the index had no revision for it to take.
     pub fn is_waived(&self, document: &Document, lacking: Index, waiver: Option<Waiver>) -> bool {
         waiver.is_some_and(|Waiver { through, granted_at }| {
             let versions = document.awaiting(lacking, &self.view);
             let came_in_time =
                 versions.values().flatten().any(|&(it, cut)| it.since_at_the_latest(cut) <= through);
-            let is_veiled_since = lacking == Index::Keyword
-                && document.held(lacking, self.view.at.keyword).is_some_and(|text| {
-                    document
-                        .veiled_at(text)
-                        .is_some_and(|veiled| veiled.max(text.born()) > granted_at.keyword)
-                });
-            // Once an erasure has removed the text, nothing shows since when it was veiled.
+            // An earlier release has erased a veiled text, and nothing shows since when that was hidden.
             let is_erased_since = lacking == Index::Keyword
                 && document.had_removal(lacking, granted_at.keyword, self.view.at.keyword);
-            let was_lacking = !is_veiled_since
-                && !is_erased_since
+            let granted = View { at: granted_at, seals: granted_at };
+            let was_lacking = !is_erased_since
+                && document.doubted(&self.view) <= document.doubted(&granted)
                 && document.sealed(&self.view.seals) <= document.sealed(&granted_at)
                 || document.held_nothing(lacking, granted_at[lacking], self.view.at[lacking]);
             came_in_time && was_lacking

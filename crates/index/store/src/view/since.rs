@@ -4,13 +4,11 @@
 //! only the rows of the present view, so the earlier commits may be of any age.
 //!
 //! No document can become eligible without being new. Say that it is eligible now, and not new. Each index then had the
-//! same revision and content at the earlier commit, and seals only ever grow, so it was eligible there too. Only a veil tells
-//! two such puts apart, and only in the keyword index. So a text that was put again unchanged is new too if a veil covers
-//! its first put. That counts from the veil's own commit, so a later seal adds nothing to a held search.
+//! same revision and content at the earlier commit, and seals only ever grow, so it was eligible there too.
 //! A doubt is the one thing that ends, so its settlement makes a document new too.
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Commit, Commits, Index, Veil};
+use tidemark_core::{Commit, Commits, Index};
 use tidemark_segment::Stopped;
 
 use super::{Pinned, Reader, check};
@@ -24,44 +22,9 @@ impl Reader<'_> {
         for index in Index::ALL {
             with_index!(self, index, |pinned| pinned.add_new(since[index], &mut new, stop))?;
         }
-        self.add_parted_by_veils(since.keyword, &mut new, stop)?;
-        let is_back =
-            |&ordinal: &Ordinal| table.lock(ordinal).was_settled_between(since.keyword, self.view.at.keyword);
+        let is_back = |&ordinal: &Ordinal| table.lock(ordinal).was_released_since(since.keyword, &self.view);
         new.extend(table.unusual.doubted.members().filter(is_back).map(|ordinal| ordinal.0 as usize));
         Ok(new)
-    }
-
-    fn add_parted_by_veils(
-        &self,
-        since: Commit,
-        ordinals: &mut FixedBitSet,
-        stop: &dyn Fn() -> bool,
-    ) -> Result<(), Stopped> {
-        let (table, at) = (&self.documents.table, self.view.at.keyword);
-        for segment in self.keyword.snapshot.segments.iter() {
-            let has_news = segment.span().last.max(table.unusual.last_veiling()) > since;
-            if !has_news || !segment.catalog.written.has_stamp_rises() {
-                continue;
-            }
-            check(stop)?;
-            for row in
-                segment.visible_rows(at).filter(|&row| table.unusual.veiled.contains(segment.ordinal(row)))
-            {
-                let rise @ 1.. = segment.first_put(row).stamp_rise else { continue };
-                check(stop)?;
-                let document = table.lock(segment.ordinal(row));
-                let Some(mut first) = document.held(Index::Keyword, at).map(|it| it.put_version()) else {
-                    continue;
-                };
-                first.stamp.0 = first.stamp.0.saturating_sub(rise);
-                let veils = document.veils(at).iter().filter(|it| it.commit.max(segment.born(row)) > since);
-                let fields = || segment.format.text.fields(row);
-                if Veil::first_covering(veils.map(|it| &it.veil), first, fields).is_some() {
-                    ordinals.grow_and_insert(segment.ordinal(row).0 as usize);
-                }
-            }
-        }
-        Ok(())
     }
 }
 

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidemark_core::{Commit, Commits, Index, PutStamp, View};
+use tidemark_core::{Commit, Commits, Doubt, Index, Settled, View};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{Count, Counted, FacetWanted, PageWanted, Selection, Since};
 use tidemark_store::Store;
 
 use crate::{
-    history::{Filing, History, Op, compact, key, open, put, restart, veil},
+    history::{History, Op, compact, key, open, put, restart, veil},
     model::Model,
     queries::Search,
 };
@@ -131,14 +131,11 @@ fn a_few_exceptions_among_many_matches_are_all_found() {
                 commit(&mut history, &mut model, index, ops.clone());
             }
             if seed >= 6 && step % 3 == 0 {
-                let swept = model.swept(random.random_range(0..30));
-                let imported = veil(random.random_range(0..30), 1 + step / 10, PutStamp::ZERO, 1);
-                commit(
-                    &mut history,
-                    &mut model,
-                    Index::Keyword,
-                    swept.into_iter().chain([imported]).map(Op::Veil).collect(),
-                );
+                let withheld = veil(random.random_range(0..30), 1 + step / 10);
+                let released = Doubt::of_veil(&veil(random.random_range(0..30), 1 + step / 10));
+                let ops =
+                    vec![Op::Veil(withheld), Op::Settle(Settled::release(released.key, released.nonce))];
+                commit(&mut history, &mut model, Index::Keyword, ops);
             }
             if step % 20 == 5 {
                 held.push(history.newest());
@@ -171,27 +168,6 @@ fn count_new(store: &Store, view: View, commits: Commits) -> u64 {
     let since = Some(Since { commits, ..Since::default() });
     let selection = Selection { view, keyword: None, further, filter, same_revision: false, since };
     store.count(&Count { selection, facets, facet_bytes: 0, page: None, gaps }, &|| false).unwrap().total
-}
-
-#[test]
-fn an_unchanged_put_is_new_only_from_the_commit_of_a_veil_that_parts_it_from_the_first() {
-    for (veiled_below, parts_them) in [(2, false), (4, true), (6, true)] {
-        let disk = MemoryDisk::new(0);
-        let (store, mut history) = (open(&disk), History::new());
-        let [first, _, repeated] = [3, 5, 7].map(|stamp| {
-            history.commit_to_all([Op::Stamped(0, 1, PutStamp(stamp), Filing::from_seed(0))]);
-            history.newest()
-        });
-        history.commit(Index::Keyword, [Op::Veil(veil(0, 1, PutStamp(veiled_below), 9))]);
-        history.feed(&store);
-        compact(&store);
-        let (store, seals) = (restart(store, &disk), history.newest());
-        assert_eq!(count_new(&store, View { at: repeated, seals }, first), 0, "a held search has changed");
-        for since in [first, repeated] {
-            assert_eq!(count_new(&store, history.view(), since), u64::from(parts_them));
-        }
-        assert_eq!(count_new(&store, history.view(), seals), 0);
-    }
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Condition, DocKey, Doubt, FilingFact, Filter, Index, MatchedValues,
-    PerIndex, PutStamp, PutVersion, Revision, Scalar, Settled, SlotRange, Timestamp, VectorMark, Veil, View,
+    Commit, CommitStamp, Commits, Condition, DocKey, Doubt, FilingFact, Filter, Index, PerIndex, PutStamp,
+    PutVersion, Revision, Scalar, Settled, SlotRange, Timestamp, VectorMark, Veil, View,
     record::{Changes, Delete, HeldChange, Put, Record},
 };
 use tidemark_env::MemoryDisk;
@@ -68,6 +68,7 @@ pub enum Op {
     Put(u32, u64, Filing),
     Stamped(u32, u64, PutStamp, Filing),
     Delete(u32, u64),
+    /// Only earlier releases wrote veils, marks and removals.
     Veil(Veil),
     Mark(VectorMark),
     Doubt(Doubt),
@@ -97,10 +98,9 @@ pub fn of_court(court: u32) -> Filter {
     Filter(vec![("court".into(), Condition::AnyOf(vec![Scalar::Integer(court.into())]))])
 }
 
-/// What a seal of a court makes of a put in that court.
-pub fn veil(document: u32, revision: u64, stamp: PutStamp, court: u32) -> Veil {
-    let matched = MatchedValues::of(&of_court(court), &format!("{{\"court\":{court}}}"));
-    Veil::new(key(document), PutVersion { revision: Revision(revision), stamp }, matched)
+/// What 0.4.0 and 0.5.0 made of a put that a seal by filter matched.
+pub fn veil(document: u32, revision: u64) -> Veil {
+    Veil::whole(key(document), Revision(revision))
 }
 
 pub fn id(document: u32) -> String {
@@ -175,7 +175,7 @@ impl History {
             } else if let Op::Settle(settled) = op {
                 record.facts.push(settled.into());
             } else if let Op::Remove(removal) = op {
-                changes.directives.push(Removals::erased(vec![removal]).encode());
+                changes.directives.push(Removals { rows: vec![removal], are_restored: false }.encode());
             } else if let Op::RestoreRemoval(removal) = op {
                 changes.directives.push(Removals::restored(vec![removal]).encode());
             }

@@ -1,10 +1,10 @@
 //! The promises, written as plainly as possible: a full copy of each index at every commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Digest, DocKey, Doubt, Index, MarkKind, MatchedValues, PerIndex, PutStamp,
-    PutVersion, Revision, Settled, Timestamp, VectorMark, Veil, View, unstored,
+    Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Revision, Settled,
+    Timestamp, View,
 };
 use tidemark_requests::{
     Content, Fetch, GetStandings, Inventory, List, ListDoubts, Missing, MissingDocument, Removal, StageList,
@@ -22,7 +22,6 @@ struct Held {
     revision: u64,
     stamp: PutStamp,
     filing: Filing,
-    born: Commit,
     /// Each revision that the index has got since it last lacked the document, and when.
     arrivals: Vec<(u64, Timestamp)>,
 }
@@ -31,31 +30,15 @@ impl Held {
     fn version(&self) -> PutVersion {
         PutVersion { revision: Revision(self.revision), stamp: self.stamp }
     }
-
-    fn is_under(&self, veils: &[Veil]) -> bool {
-        veils.iter().any(|veil| veil.covers(self.version(), || self.filing.fields()))
-    }
-
-    /// Whether its version shows that it is sealed, or with stamp 0 its fields. Its successor's arrivals then begin anew.
-    fn is_plainly_under(&self, veils: &[Veil]) -> bool {
-        if self.stamp == PutStamp::ZERO {
-            return self.is_under(veils);
-        }
-        veils.iter().any(|veil| veil.version == self.version() || veil.covers(self.version(), || "{}"))
-    }
 }
 
 #[derive(Clone, Default)]
 struct State {
     held: BTreeMap<u32, Held>,
     deleted: BTreeMap<u32, u64>,
-    veils: BTreeMap<DocKey, Vec<Veil>>,
     removed: Vec<Removal>,
-    marks: Vec<VectorMark>,
     doubts: Vec<Doubt>,
     settled: Vec<Settled>,
-    /// For the texts that lost. The store leaves out those that its rows' drafts account for.
-    notes: BTreeSet<Settled>,
 }
 
 fn fills_a_lack(index: Index, put: PutVersion, removed: &Removal) -> bool {
@@ -89,15 +72,8 @@ impl Model {
                 let deleted = state.deleted.entry(document).or_default();
                 *deleted = revision.max(*deleted);
                 state.held.retain(|&other, held| other != document || held.revision > revision);
-            } else if let &Op::Mark(mark) = op {
-                state.marks.push(mark);
             } else if let &Op::Settle(settled) = op {
                 state.settled.extend((!state.settled.contains(&settled)).then_some(settled));
-            } else if let Op::Veil(veil) = op {
-                let veils = state.veils.entry(veil.key).or_default();
-                if !veils.iter().any(|earlier| earlier.includes(veil)) {
-                    veils.push(veil.clone());
-                }
             }
         }
         for op in ops {
@@ -114,17 +90,25 @@ impl Model {
                 state.removed.push(removal);
             }
         }
-        for (place, op) in ops.iter().enumerate() {
-            let Op::Doubt(doubt) = op else { continue };
+        // A veil is a doubt through its revision, and comes before the commit's other facts. An old finding is a doubt too.
+        let veils = ops
+            .iter()
+            .filter_map(|op| if let Op::Veil(veil) = op { Some((0, Doubt::of_veil(veil))) } else { None });
+        let others = ops.iter().enumerate().filter_map(|(place, op)| match op {
+            Op::Doubt(doubt) => Some((place, doubt.clone())),
+            Op::Settle(settled) => Some((place, settled.reopened()?)),
+            _ => None,
+        });
+        for (place, doubt) in veils.chain(others) {
             let is_its_own = |key, nonce| (key, nonce) == (doubt.key, doubt.nonce);
-            let is_known = self.states[index].last().unwrap().has_settled(doubt)
+            let is_known = self.states[index].last().unwrap().has_settled(&doubt)
                 || ops[..place].iter().any(|op| matches!(op, Op::Settle(it) if is_its_own(it.key, it.nonce)))
                 || state.doubts.iter().any(|it| is_its_own(it.key, it.nonce));
             let is_moot = state
                 .deleted
                 .iter()
                 .any(|(&it, &deleted)| deleted >= doubt.through.0 && key(it) == doubt.key);
-            state.doubts.extend((!is_known && !is_moot).then(|| doubt.clone()));
+            state.doubts.extend((!is_known && !is_moot).then_some(doubt));
         }
         let before = state.held.clone();
         for op in ops {
@@ -141,30 +125,12 @@ impl Model {
                 .filter(|it| it.key == key(document))
                 .any(|removed| version <= removed.version && !fills_a_lack(index, version, removed));
             if revision > deleted && wins && !is_late {
-                let veils = state.veils.get(&key(document)).map_or(&[][..], Vec::as_slice);
-                let unbroken = before.get(&document).filter(|old| !old.is_plainly_under(veils));
-                let mut arrivals = unbroken.map(|old| old.arrivals.clone()).unwrap_or_default();
+                let mut arrivals = before.get(&document).map(|old| old.arrivals.clone()).unwrap_or_default();
                 arrivals.push((revision, stamp.time));
                 state.held.insert(
                     document,
-                    Held {
-                        revision,
-                        stamp: version.stamp,
-                        filing: filing.clone(),
-                        born: stamp.commit,
-                        arrivals,
-                    },
+                    Held { revision, stamp: version.stamp, filing: filing.clone(), arrivals },
                 );
-            }
-        }
-        for (document, PutVersion { revision, .. }, filing) in
-            ops.iter().filter_map(|op| op.as_put(stamp.commit))
-        {
-            let digest = |filing: &Filing| Digest::of(&filing.text, &filing.fields());
-            let is_rival =
-                |held: &Held| held.revision == revision.0 && digest(&held.filing) != digest(filing);
-            if state.held.get(&document).is_some_and(is_rival) {
-                state.notes.insert(unstored::note(key(document), revision, Some(digest(filing))));
             }
         }
         self.states[index].push(state);
@@ -193,57 +159,34 @@ impl Model {
 
     fn unsealed_above(&self, view: View, document: u32, doubted: u64) -> PerIndex<Option<&Held>> {
         let sealed = self.sealed(view, document).max(doubted);
-        let above = |index, revision| {
-            self.at(view, index).held.get(&document).filter(|held| held.revision > revision)
-        };
-        let veils = self.veils(view, document);
-        let keyword = above(Index::Keyword, sealed).filter(|held| !held.is_under(veils));
-        let hiding = veils.iter().filter(|_| keyword.is_none());
-        let sealed = hiding.map(|veil| veil.version.revision.0).fold(sealed, u64::max);
-        let marks = &self.states.keyword[view.seals.keyword.0 as usize].marks;
-        let own = || marks.iter().filter(|it| it.kind == MarkKind::Replaced && it.key == key(document));
-        let vectors =
-            |index| above(index, sealed).filter(|held| own().all(|mark| mark.at[index] <= held.born));
-        PerIndex { keyword, dense: vectors(Index::Dense), token: vectors(Index::Token) }
+        PerIndex::from_fn(|index| {
+            self.at(view, index).held.get(&document).filter(|held| held.revision > sealed)
+        })
     }
 
-    fn veils(&self, view: View, document: u32) -> &[Veil] {
-        self.states.keyword[view.seals.keyword.0 as usize]
-            .veils
-            .get(&key(document))
-            .map_or(&[], Vec::as_slice)
+    fn newest(&self) -> View {
+        let newest = self.states.map(|states| Commit(states.len() as u64 - 1));
+        View { at: newest, seals: newest }
     }
 
-    /// The revisions up to this don't count when an index's arrivals date a missing document.
-    fn undated_through(&self, view: View, document: u32, index: Index) -> u64 {
-        let through = |veil: &Veil| match veil.version.revision.0 {
-            revision
-                if index != Index::Keyword
-                    || veil.matched == MatchedValues::default() && !veil.spares_earlier =>
-            {
-                revision
-            }
-            _ if veil.spares_earlier => 0,
-            revision => revision - 1,
-        };
-        self.veils(view, document).iter().map(through).fold(self.sealed(view, document), u64::max)
+    pub fn open_doubts(&self, document: u32) -> Vec<Doubt> {
+        self.doubts(self.newest(), document)
     }
 
-    /// The veil that a sweep of its court would give a document now.
-    pub fn swept(&self, document: u32) -> Option<Veil> {
-        let held = self.states.keyword.last().unwrap().held.get(&document)?;
-        Some(crate::history::veil(document, held.revision, held.stamp, held.filing.court))
-    }
-
-    /// What an erasure may ask of an index now. A correction can have overtaken it, so a vector need not be sealed any more.
+    /// What an earlier release's erasure may have asked of an index now.
     pub fn erased(&self, index: Index, document: u32) -> Option<Removal> {
         let held = self.states[index].last().unwrap().held.get(&document)?;
-        let veils = self.states.keyword.last().unwrap().veils.get(&key(document))?;
-        let is_veiled = match index {
-            Index::Keyword => held.is_under(veils),
-            _ => veils.iter().any(|veil| held.revision <= veil.version.revision.0),
-        };
-        is_veiled.then(|| Removal { key: key(document), version: held.version() })
+        let is_veiled = |doubt: &Doubt| doubt.is_of_upgrade() && held.revision <= doubt.through.0;
+        self.open_doubts(document)
+            .iter()
+            .any(is_veiled)
+            .then(|| Removal { key: key(document), version: held.version() })
+    }
+
+    /// Whether some index holds an unsealed revision that a doubt hides.
+    fn is_withheld(&self, view: View, document: u32) -> bool {
+        let shown = self.unsealed(view, document).values().flatten().count();
+        shown < self.unsealed_above(view, document, 0).values().flatten().count()
     }
 
     fn missing(&self, view: View, index: Index) -> Vec<MissingDocument> {
@@ -251,19 +194,8 @@ impl Model {
             let has = self.unsealed(view, document);
             let doubted = self.doubts(view, document).iter().map(|it| it.through.0).max();
             let doubted = doubted.filter(|_| self.unsealed_above(view, document, 0)[index].is_some());
-            let marks = &self.states.keyword[view.seals.keyword.0 as usize].marks;
-            let mut own = marks.iter().filter(|it| it.kind == MarkKind::Replaced && it.key == key(document));
-            let held = self.at(view, index).held.get(&document);
-            if index != Index::Keyword
-                && held.is_some_and(|it| it.revision > self.sealed(view, document))
-                && own.any(|mark| view.at[index] < mark.at[index])
-            {
-                return None;
-            }
-            let since = |holder| {
-                let cut = self.undated_through(view, document, holder).max(doubted.unwrap_or(0));
-                Some(has[holder]?.arrivals.iter().find(|arrival| arrival.0 > cut)?.1)
-            };
+            let cut = self.sealed(view, document).max(doubted.unwrap_or(0));
+            let since = |holder| Some(has[holder]?.arrivals.iter().find(|arrival| arrival.0 > cut)?.1);
             let since = Index::ALL.into_iter().filter_map(since).min().filter(|_| has[index].is_none())?;
             Some(MissingDocument { since, key: key(document), id: id(document), is_waived: false })
         };
@@ -394,13 +326,19 @@ impl Model {
     }
 
     /// Whether some index holds a revision or content of the document that it has not held all the while from `since`.
-    /// Any put of its text counts if a veil covers the first with that content, and so does that veil, or the end of a doubt.
+    /// The end of a doubt over one of those revisions counts too.
     pub fn is_new(&self, view: View, since: Commits, document: u32) -> bool {
         let (then, now) = (
             &self.states.keyword[since.keyword.min(view.at.keyword).0 as usize],
             self.at(view, Index::Keyword),
         );
-        if now.doubts.iter().any(|it| it.key == key(document) && now.has_settled(it) && !then.has_settled(it))
+        let kept = self.unsealed_above(view, document, 0);
+        let has_ended = |it: &&Doubt| it.key == key(document) && now.has_settled(it) && !then.has_settled(it);
+        if now
+            .doubts
+            .iter()
+            .filter(has_ended)
+            .any(|it| kept.values().flatten().any(|held| held.revision <= it.through.0))
         {
             return true;
         }
@@ -411,22 +349,7 @@ impl Model {
                 then.revision == now.revision
                     && (then.filing == now.filing || then.filing.content(index) == now.filing.content(index))
             };
-            let run = Vec::from_iter(
-                (0..=view.at[index].0).rev().map_while(|commit| held_at(commit).filter(is_same)),
-            );
-            let Some(at_since) = run.get(view.at[index].0.saturating_sub(since[index].0) as usize) else {
-                return true;
-            };
-            let veils = |commit: u64| {
-                self.states.keyword[commit as usize].veils.get(&key(document)).into_iter().flatten()
-            };
-            let is_fresh = |veil| {
-                at_since.version() != now.version() || !veils(since[index].0).any(|it| it.includes(veil))
-            };
-            let first = run[run.len() - 1].version();
-            index == Index::Keyword
-                && veils(view.at[index].0)
-                    .any(|veil| is_fresh(veil) && veil.covers(first, || now.filing.fields()))
+            (since[index].0..view.at[index].0).any(|commit| held_at(commit).filter(is_same).is_none())
         })
     }
 
@@ -458,13 +381,7 @@ impl Model {
                 assert_eq!(found.revision, state.held.get(&document).map(|held| Revision(held.revision)));
                 assert_eq!(found.deleted_revision, state.deleted.get(&document).copied().map(Revision));
                 let is_undeleted = found.revision > Some(Revision(self.sealed(view, document)));
-                let veiled = self.veils(view, document).iter().map(|veil| veil.version);
-                let lacks_veiled_text = index == Index::Keyword
-                    && found.revision.is_none()
-                    && veiled
-                        .chain(state.highest_removed(document))
-                        .any(|it| it.revision.0 > self.sealed(view, document));
-                assert_eq!(found.is_veiled, (is_undeleted && found.content.is_none()) || lacks_veiled_text);
+                assert_eq!(found.is_withheld, is_undeleted && found.content.is_none());
                 match (found.content, self.unsealed(view, document)[index].map(|held| &held.filing)) {
                     (None, None) => {}
                     (Some(Content::Keyword { text, fields }), Some(filing)) => {
@@ -484,8 +401,8 @@ impl Model {
         }
     }
 
-    /// Checks what sweeps, receipts and backups are told of veils.
-    pub fn check_veils(&self, store: &Store, view: View, court: u32) {
+    /// Checks what sweeps, receipts and backups are told of rows.
+    pub fn check_listing(&self, store: &Store, view: View, court: u32) {
         let request = List {
             view,
             filter: of_court(court),
@@ -498,34 +415,14 @@ impl Model {
         let listed = store.list(&request, &|| false).unwrap();
         let keys = Vec::from_iter((0..self.documents).map(key));
         let standings = store.standings(&GetStandings { view, keys }).unwrap();
-        let request =
-            Inventory { index: Index::Keyword, at: view.at.keyword, after: None, limit: self.documents };
-        let inventory = store.inventory(&request, &|| false).unwrap();
         Index::ALL.into_iter().for_each(|index| self.check_removals(store, view, index));
         for (document, standing) in (0..).zip(standings) {
             let shown = self.unsealed(view, document).keyword;
             let found = listed.iter().find(|it| it.key == key(document));
             let matching = shown.filter(|held| held.filing.court == court);
-            assert_eq!(found.map(|it| (it.revision.0, it.stamp)), matching.map(|it| (it.revision, it.stamp)));
+            assert_eq!(found.map(|it| it.revision.0), matching.map(|it| it.revision));
             let is_doubted = standing.held.keyword.is_some_and(|it| standing.doubt_over(it).is_some());
-            assert_eq!(
-                standing.held.keyword > Some(standing.sealed) && !standing.is_veiled && !is_doubted,
-                shown.is_some()
-            );
-
-            let pinned = View { at: view.at, seals: view.at };
-            let stocked = inventory.iter().find(|it| it.key == key(document)).cloned().unwrap_or_default();
-            let held = self.at(view, Index::Keyword).held.get(&document);
-            assert_eq!(
-                stocked.is_veiled,
-                held.is_some_and(|held| held.is_under(self.veils(pinned, document)))
-            );
-            for (view, told) in [(view, standing.veils), (pinned, stocked.veils)] {
-                let all = self.veils(view, document);
-                let is_deleted = |veil: &Veil| veil.version.revision.0 <= self.sealed(view, document);
-                assert!(told.iter().all(|veil| all.contains(veil)));
-                assert!(all.iter().all(|veil| is_deleted(veil) || told.iter().any(|it| it.includes(veil))));
-            }
+            assert_eq!(standing.held.keyword > Some(standing.sealed) && !is_doubted, shown.is_some());
         }
     }
 
@@ -541,25 +438,29 @@ impl Model {
                 break;
             }
         }
-        let all = (0..self.documents).map(|document| (key(document), self.doubts(view, document)));
-        assert_eq!(listed, Vec::from_iter(BTreeMap::from_iter(all.filter(|it| !it.1.is_empty()))));
+        let withheld = (0..self.documents).filter(|&document| self.is_withheld(view, document));
+        let withheld =
+            BTreeMap::from_iter(withheld.map(|document| (key(document), self.doubts(view, document))));
+        assert_eq!(listed, Vec::from_iter(withheld));
 
         let keys = Vec::from_iter((0..self.documents).map(key));
         let request =
             Inventory { index: Index::Keyword, at: view.at.keyword, after: None, limit: self.documents };
         let (inventory, state) =
             (store.inventory(&request, &|| false).unwrap(), self.at(view, Index::Keyword));
-        for (document, mut standing) in (0..).zip(store.standings(&GetStandings { view, keys }).unwrap()) {
-            standing.settled.retain(|it| !state.notes.contains(it));
+        for (document, standing) in (0..).zip(store.standings(&GetStandings { view, keys }).unwrap()) {
             let (key, deleted) = (key(document), state.deleted.get(&document));
             let settled = Vec::from_iter(state.settled.iter().filter(|it| it.key == key).copied());
             assert_eq!((standing.doubts, &standing.settled), (self.doubts(view, document), &settled));
             let own = state.doubts.iter().filter(|it| it.key == key && Some(&it.through.0) > deleted);
             let open = Vec::from_iter(own.filter(|it| !state.has_settled(it)).cloned());
-            let mut stocked = inventory.iter().find(|it| it.key == key).cloned().unwrap_or_default();
-            stocked.settled.retain(|it| !state.notes.contains(it));
+            let stocked = inventory.iter().find(|it| it.key == key).cloned().unwrap_or_default();
             assert_eq!((stocked.doubts, stocked.settled), (open, settled));
         }
+    }
+
+    pub fn withheld_documents(&self, view: View) -> u64 {
+        (0..self.documents).filter(|&document| self.is_withheld(view, document)).count() as u64
     }
 
     pub fn held_documents(&self, view: View) -> PerIndex<u64> {

@@ -13,12 +13,13 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tidemark_core::{
-    Cause, Commit, Commits, Digest, Doubt, Index, MarkKind, PerIndex, PutStamp, PutVersion, Revision,
-    Sealing, Settled, SlotRange, Timestamp, Veil, View,
+    Commit, Commits, Digest, Doubt, Index, MarkKind, PerIndex, PutStamp, PutVersion, Revision, Settled,
+    SlotRange, Timestamp, VectorMark, View,
+    limits::MAX_REVISION,
     record::{Changes, Record},
 };
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{Candidate, Gathered, GetDueMarks, ReadError, Removal};
+use tidemark_requests::{Candidate, Gathered, ReadError, Removal};
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_text::Statistics;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
@@ -39,12 +40,11 @@ enum Extras {
     None,
     /// Many puts have blank token vectors. Searches take other paths as soon as a store has one.
     Blanks,
-    Veils,
-    /// Veils, and the vector marks that fall due.
-    Marks,
-    /// Veils, doubts and settlements.
+    /// Doubts and their releases.
     Doubts,
-    /// Veils, and the removals that a restore brings.
+    /// Also what earlier releases wrote: veils, vector marks, findings, notes and the removals of erasures.
+    Upgraded,
+    /// Veils, and the removals that an earlier release's backup brings.
     Restores,
     /// Most documents are deleted from every index, reach the cold store, and now and then come back.
     Turnover,
@@ -130,20 +130,15 @@ impl World {
             0 => Op::Delete(document, revision),
             2 | 3 if self.extras == Extras::Turnover => Op::Delete(document, *newest),
             1 => Op::Delete(document, (revision - 1).max(1)),
-            2 if matches!(self.extras, Extras::Veils | Extras::Restores | Extras::Marks | Extras::Doubts)
-                && index == Index::Keyword =>
-            {
-                Op::Veil(self.random_veil(document, revision))
+            2 if index == Index::Keyword && matches!(self.extras, Extras::Upgraded | Extras::Restores) => {
+                Op::Veil(veil(document, revision))
             }
-            8 if self.extras == Extras::Doubts && index == Index::Keyword => {
-                let through = Revision(if self.random.random() { revision } else { 1000 });
-                let (key, nonce, if_sealed) =
-                    (key(document), self.random.random_range(0..3), Sealing::Delete(through));
-                Op::Doubt(Doubt { key, nonce, id: None, through, cause: Cause::EarlierText, if_sealed })
+            2 | 8 if index == Index::Keyword && matches!(self.extras, Extras::Doubts | Extras::Upgraded) => {
+                let through = Revision(if self.random.random() { revision } else { MAX_REVISION });
+                Op::Doubt(Doubt::through(key(document), through, self.random.random_range(0..3)))
             }
-            9 if self.extras == Extras::Doubts && index == Index::Keyword => {
-                let public = self.random.random::<bool>().then(Digest::default);
-                Op::Settle(Settled { key: key(document), nonce: self.random.random_range(0..3), public })
+            9 if index == Index::Keyword && matches!(self.extras, Extras::Doubts | Extras::Upgraded) => {
+                self.random_word(document)
             }
             6 | 7 if let Some(removal) = self.model.erased(index, document) => Op::Remove(removal),
             8 if self.extras == Extras::Restores => {
@@ -164,16 +159,16 @@ impl World {
         }
     }
 
-    /// It comes from a sweep or stands for a put, and may have been through an export or a restore.
-    fn random_veil(&mut self, document: u32, revision: u64) -> Veil {
-        let of_put =
-            veil(document, revision, self.random_stamp(Index::Keyword), self.random.random_range(0..4));
-        let veil = self.model.swept(document).filter(|_| self.random.random()).unwrap_or(of_put);
-        let veil = Veil { spares_earlier: self.random.random_bool(0.15), ..veil };
-        match self.random.random_range(0..8) {
-            0 => veil.widened(),
-            1 => veil.unstamped(),
-            _ => veil,
+    /// Mostly a release of an open doubt. Otherwise one that comes before its doubt, or a fact of an earlier release.
+    fn random_word(&mut self, document: u32) -> Op {
+        let (key, nonce) = (key(document), self.random.random_range(0..3));
+        let open = self.model.open_doubts(document).choose(&mut self.random).map(|it| it.nonce);
+        match self.random.random_range(0..if self.extras == Extras::Upgraded { 8 } else { 5 }) {
+            0..4 => Op::Settle(Settled::release(key, open.unwrap_or(nonce))),
+            4 => Op::Settle(Settled::release(key, nonce)),
+            5 => Op::Settle(Settled { key, nonce, public: Some(Digest::default()) }),
+            6 => Op::Settle(Settled { key, nonce, public: None }),
+            _ => Op::Mark(VectorMark { key, kind: MarkKind::Replaced, at: self.history.newest() }),
         }
     }
 
@@ -202,19 +197,7 @@ impl World {
             _ => {}
         }
         let count = self.random.random_range(0..=self.model.documents / 3 + 1);
-        let mut ops: Vec<Op> = (0..count).map(|_| self.random_op(index)).collect();
-        if self.extras == Extras::Marks
-            && index == Index::Keyword
-            && self.history.commits.values().all(|it| !it.is_empty())
-        {
-            let request = GetDueMarks { view: self.history.view(), limit: 5 };
-            for mark in self.reference.due_marks(&request, &|| false).unwrap().marks {
-                if mark.kind == MarkKind::Replaced {
-                    self.mark("a draft's vectors");
-                }
-                ops.push(Op::Mark(mark));
-            }
-        }
+        let ops: Vec<Op> = (0..count).map(|_| self.random_op(index)).collect();
         let stamp = self.history.commit(index, ops.clone());
         self.history.now = now;
         self.model.commit(index, stamp, &ops);
@@ -356,10 +339,8 @@ impl World {
         let search = random_search(&mut self.random);
         self.model.check_search(&self.store, view, &search);
         self.model.check_documents(&self.store, view);
-        self.model.check_veils(&self.store, view, search.depth % 4);
-        if self.extras == Extras::Doubts {
-            self.model.check_doubts(&self.store, view, search.depth);
-        }
+        self.model.check_listing(&self.store, view, search.depth % 4);
+        self.model.check_doubts(&self.store, view, search.depth);
         for has_text in [true, false] {
             exhaustive::check(
                 &self.store,
@@ -380,6 +361,10 @@ impl World {
 
         let applied = View { at: self.store.applied(), ..view };
         assert_eq!(self.store.progress().documents, self.model.held_documents(applied));
+        if self.store.applied() == self.store.sealed() {
+            let newest = View { at: applied.at, seals: applied.at };
+            assert_eq!(self.store.progress().doubts, self.model.withheld_documents(newest));
+        }
 
         // Any other commit is either answered rightly or refused.
         let index = *Index::ALL.choose(&mut self.random).unwrap();
@@ -425,7 +410,6 @@ fn assert_is_prefix(shallow: &Gathered, deep: &Gathered, search: &Search) {
 fn check_random_histories(extras: Extras) {
     let (seeds, steps, paths) = match extras {
         Extras::Turnover => (20, 1500, 11),
-        Extras::Marks => (60, 500, 11),
         _ => (60, 500, 10),
     };
     let seeds = std::env::var("STORE_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
@@ -450,13 +434,8 @@ fn random_histories_with_blank_token_vectors_agree_with_the_model() {
 }
 
 #[test]
-fn random_histories_with_veils_agree_with_the_model() {
-    check_random_histories(Extras::Veils);
-}
-
-#[test]
-fn random_histories_with_vector_marks_agree_with_the_model() {
-    check_random_histories(Extras::Marks);
+fn random_histories_of_earlier_releases_agree_with_the_model() {
+    check_random_histories(Extras::Upgraded);
 }
 
 #[test]

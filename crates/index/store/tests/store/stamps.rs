@@ -1,12 +1,12 @@
 //! Of two puts with one revision, an index holds the one with the higher stamp.
 
 use tidemark_core::{Commit, Index, PutStamp, PutVersion, Revision};
-use tidemark_requests::{ExportPuts, Missing, Removal};
+use tidemark_requests::{ExportPuts, Removal};
 use tidemark_store::Store;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
 use crate::{
-    history::{DENSE_DIMS, Filing, History, Op, compact, key, restart, veil},
+    history::{DENSE_DIMS, Filing, History, Op, compact, key, restart},
     queries::read,
     scenarios::loaded,
 };
@@ -104,24 +104,4 @@ fn a_late_copy_of_removed_vectors_does_not_push_aside_the_new_ones_in_its_commit
         history.feed(&store);
         assert_eq!(exported_stamp(&store, &history, index), PutStamp::ZERO);
     }
-}
-
-#[test]
-fn a_correction_of_an_unstamped_text_is_missing_from_its_own_time_once_an_erasure_takes_its_vector() {
-    let (mut history, _, store) = loaded(0);
-    let in_court = |court| Filing { court, ..Filing::from_seed(1) };
-    for revision in [1, 2] {
-        history.commit_to_all([Op::Stamped(0, revision, PutStamp::ZERO, in_court(1))]);
-        history.now = history.now.plus_millis(10_000);
-    }
-    history.commit(Index::Keyword, [Op::Veil(veil(0, 2, PutStamp::ZERO, 1))]);
-    let corrected = history.commit(Index::Keyword, [Op::Put(0, 3, in_court(2))]);
-    let version = PutVersion { revision: Revision(2), stamp: PutStamp::ZERO };
-    history.commit(Index::Dense, [Op::Remove(Removal { key: key(0), version })]);
-    history.feed(&store);
-
-    let request = Missing { view: history.view(), index: Index::Dense, waiver: None, after: None, limit: 1 };
-    let since = store.missing(&request).unwrap()[0].since;
-    assert!(since <= corrected.time, "staleness is understated");
-    assert!(since == corrected.time, "missing since before its correction");
 }

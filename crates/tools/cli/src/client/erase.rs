@@ -16,6 +16,7 @@ use super::{
     output::{Format, confirm, count, note, table},
 };
 
+const MOST_NAMED: usize = 20;
 const POLL: Duration = Duration::from_secs(1);
 /// Longer than the log takes to let go of batches that the shards have saved.
 const BLOCKED_PATIENCE: Duration = Duration::from_secs(60);
@@ -28,6 +29,9 @@ pub struct Args {
     /// Stop waiting after this long, and fail. The erasure goes on
     #[arg(long, value_name = "TIME", requires = "wait", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
+    /// Succeed although withheld filings are stored. No erasure removes those
+    #[arg(long, requires = "wait")]
+    keep_withheld: bool,
     /// Only list the holds that it would end
     #[arg(long, conflicts_with_all = ["wait", "status"])]
     dry_run: bool,
@@ -61,7 +65,7 @@ pub async fn run(args: Args) -> Result<()> {
         client.erase().await?
     };
     let (mut ended_holds, mut shown) = (erasure.ended_holds.clone(), String::new());
-    let mut last_unblocked = Instant::now();
+    let (mut last_unblocked, mut most_withheld) = (Instant::now(), erasure.clone());
     while args.wait && !is_done(&erasure) {
         if erasure.phase == ErasurePhase::Finished && !erasure.doubted_holds.is_empty() {
             args.format.print(&Erasure { ended_holds, ..erasure }, describe)?;
@@ -101,6 +105,10 @@ pub async fn run(args: Args) -> Result<()> {
             Err(error) if error.is_transient() => progress = format!("The cluster does not answer: {error}"),
             Err(error) => return Err(error.into()),
         }
+        // A withheld row that is replaced meanwhile may stay in a file that has been cleaned, and is soon no longer counted.
+        if erasure.withheld > most_withheld.withheld {
+            most_withheld = erasure.clone();
+        }
         // A later erasure may take this one's place.
         let is_new = |hold: &&Hold| ended_holds.iter().all(|known| known.id != hold.id);
         ended_holds.extend(Vec::from_iter(erasure.ended_holds.iter().filter(is_new).cloned()));
@@ -109,15 +117,25 @@ pub async fn run(args: Args) -> Result<()> {
             shown = progress;
         }
     }
-    super::doubts::note_unerased(&client).await;
-    let has_spared = !erasure.spared.is_empty();
-    args.format.print(&Erasure { ended_holds, ..erasure }, describe)?;
-    if args.wait && has_spared {
-        bail!(
-            "all is erased but some vectors that came after their filings' veils. If no correction is on its way, erase again"
-        );
+    if most_withheld.withheld > erasure.withheld.max(Some(0)) {
+        (erasure.withheld, erasure.withheld_ids) = (most_withheld.withheld, most_withheld.withheld_ids);
     }
-    Ok(())
+    let withheld = erasure.withheld;
+    args.format.print(&Erasure { ended_holds, ..erasure }, describe)?;
+    match withheld {
+        _ if !args.wait || args.keep_withheld => Ok(()),
+        Some(0) => Ok(()),
+        Some(filings) => bail!(
+            "all that was sealed is erased, but the nodes still store {}. To destroy those, seal them with `tidemark seals \
+             settle --sealed`, or with `tidemark seal ID --through N` if a hold keeps an earlier revision, and erase again. \
+             To leave them, add --keep-withheld",
+            count(filings, "withheld filing")
+        ),
+        None => bail!(
+            "the erasure has finished, but a partition without a ready replica may store withheld filings. Once it has one, \
+             run `tidemark erase --status --wait`, or add --keep-withheld"
+        ),
+    }
 }
 
 /// Whether `latest` is the awaited erasure or a later one. After a forced recovery, it may be neither.
@@ -206,10 +224,12 @@ fn describe(erasure: &Erasure) -> String {
         parts.push(format!("It has ended these holds:\n{}", hold::describe(&erasure.ended_holds)));
     }
     parts.extend(holds_in_doubt(&erasure.doubted_holds));
-    if !erasure.spared.is_empty() {
+    if let Some(filings @ 1..) = erasure.withheld {
+        let ids = &erasure.withheld_ids[..erasure.withheld_ids.len().min(MOST_NAMED)];
+        let more = if filings > ids.len() as u64 { " and others" } else { "" };
         parts.push(format!(
-            "It has left these veiled filings' newest vectors, which may be a correction's: {:?}",
-            erasure.spared
+            "It leaves {}, which nobody has sealed: {ids:?}{more}",
+            count(filings, "withheld filing")
         ));
     }
     if !erasure.nodes.is_empty() {

@@ -30,8 +30,7 @@ const FACET_BYTES: usize = 4 << 20;
 impl Attempt<'_> {
     pub async fn run_exhaustive(&self, wanted: &Exhaustive) -> Result<SearchResponse, Failure> {
         let Self { plan, pin, .. } = self;
-        let ((prepared, gather), view) =
-            try_join(self.prepare(), pin.view_of_vectors(0..pin.partitions())).await?;
+        let ((prepared, gather), view) = try_join(self.prepare(), pin.view()).await?;
         let mut evidence = Evidence::new(prepared[0].stamps, view.seals, plan.wanted.tolerate_missing);
         evidence.set_gaps(prepared.iter().map(|reply| &reply.gaps));
         // Neither a wait nor a refusal needs any counting.

@@ -55,7 +55,7 @@ fn a_child_keeps_the_doubts_of_its_slots() {
 fn a_child_answers_as_a_store_that_always_had_its_slots() {
     for seed in 0..20 {
         println!("seed {seed}");
-        let extras = [Extras::None, Extras::Blanks, Extras::Veils, Extras::Restores, Extras::Turnover];
+        let extras = [Extras::None, Extras::Blanks, Extras::Upgraded, Extras::Restores, Extras::Turnover];
         let mut world = World::new(seed, extras[seed as usize % extras.len()]);
         for child in 0..6 {
             (0..150).for_each(|_| world.step());
