@@ -25,6 +25,8 @@ pub struct Fetched {
     pub revisions: PerIndex<Revision>,
     /// That of the keyword index's put.
     pub stamp: PutStamp,
+    /// That of the put since which the index has had this very text and revision. It is lower if that was sent again.
+    pub first_stamp: PutStamp,
     /// A JSON object.
     pub fields: String,
     pub snippet: Option<Snippet>,

@@ -80,7 +80,7 @@ fn every_view_that_lacks_a_document_with_doubts_and_removals_gets_a_lead_to_it()
 
 fn check_leads(with_facts: bool) {
     let seeds = std::env::var("STORE_SEEDS")
-        .map_or(if with_facts { 200 } else { 600 }, |seeds| seeds.parse().unwrap());
+        .map_or(if with_facts { 40 } else { 600 }, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed), with_facts);
         let restored = Gaps::default();

@@ -1,6 +1,6 @@
 //! Requests that name their documents.
 
-use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutVersion, View};
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, View};
 use tidemark_fields::values_of;
 use tidemark_requests::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadError, ReadReply,
@@ -48,10 +48,12 @@ impl Found<'_> {
     }
 
     fn fetched(&self, snippet: Option<Snippet>) -> Fetched {
+        let stamp = self.versions.keyword.stamp;
         Fetched {
             id: self.segment.catalog.id(self.row).into(),
             revisions: self.versions.map(|version| version.revision),
-            stamp: self.versions.keyword.stamp,
+            stamp,
+            first_stamp: PutStamp(stamp.0.saturating_sub(self.segment.first_put(self.row).stamp_rise)),
             fields: self.segment.format.text.fields(self.row).into(),
             snippet,
         }

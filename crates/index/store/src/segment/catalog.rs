@@ -10,7 +10,7 @@ use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
 
-use super::{CommitList, versions::VersionSections, written::WrittenSection};
+use super::{CommitList, versions::VersionSections, written::WrittenSections};
 use crate::{
     table::{Version, packed::PackedCommit},
     tombstones::{Carried, TombstoneSection},
@@ -50,7 +50,7 @@ pub struct Catalog {
     pub span: Span,
     keys: Paged,
     versions: VersionSections,
-    pub written: WrittenSection,
+    pub written: WrittenSections,
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
@@ -95,7 +95,7 @@ impl Catalog {
             span: Span { first: first.get(), last: last.get() },
             keys: sections.paged("s.keys")?,
             versions: VersionSections::open(sections)?,
-            written: WrittenSection::open(sections),
+            written: WrittenSections::open(sections),
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,

@@ -32,6 +32,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_core::{Commit, PutVersion, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch, prefetch_all};
 pub use write::{Blanks, Merge, NewRow, NewSeals, build};
+pub use written::Written;
 
 use crate::{
     formats::IndexFormat,
@@ -222,6 +223,10 @@ impl<F> Segment<F> {
     #[inline]
     pub fn written(&self, row: u32) -> Commit {
         self.catalog.written.commit(row).unwrap_or_else(|| self.born(row))
+    }
+
+    pub fn first_put(&self, row: u32) -> Written {
+        Written { commit: self.written(row), stamp_rise: self.catalog.written.stamp_rise(row) }
     }
 
     #[inline]
@@ -435,8 +440,12 @@ mod tests {
             stamp: PutStamp::ZERO,
             content: tidemark_vector::encode_tokens(&[1.0, 0.0], 2).unwrap(),
         }));
-        let row =
-            |(put, row)| NewRow { ordinal: Ordinal(row), version: &version, written: stamp.commit, put };
+        let row = |(put, row)| NewRow {
+            ordinal: Ordinal(row),
+            version: &version,
+            written: Written { commit: stamp.commit, stamp_rise: 0 },
+            put,
+        };
         let span = Span { first: Commit(7), last: Commit(7) };
         build(span, &Vec::from_iter(puts.iter().zip(0..).map(row)), &NewSeals::default()).unwrap()
     }

@@ -8,7 +8,7 @@ use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, CommitList, Segment, Span, written::WrittenSection};
+use super::{Catalog, CommitList, Segment, Span, Written, written::WrittenSections};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
@@ -19,7 +19,7 @@ use crate::{
 pub struct NewRow<'a> {
     pub ordinal: Ordinal,
     pub version: &'a Version,
-    pub written: Commit,
+    pub written: Written,
     pub put: &'a Put,
 }
 
@@ -55,7 +55,7 @@ pub fn build<F: Format>(
         let (keys, ids) =
             (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
         Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
-        WrittenSection::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
+        WrittenSections::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
         CommitList::write(facts, &mut out)?;
@@ -157,8 +157,8 @@ impl<'a, F: Format> Merge<'a, F> {
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, keys, versions, ids, &mut out)?;
         let written =
-            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].written(row)));
-        WrittenSection::write(written, &mut out)?;
+            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].first_put(row)));
+        WrittenSections::write(written, &mut out)?;
         let catalogs = || self.inputs.iter().map(|input| &input.catalog);
         let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
         let is_kept = |it: &&StoredTombstone| {

@@ -1,7 +1,7 @@
 //! The put since which the index has held each row's revision and content, which is what a search with `since` goes by.
 //!
 //! For most rows that is their own. A row that the store moves to a new codebook, or resplits, is born again, and keeps
-//! its writer's commit here. So does one that a writer puts again unchanged. Only a segment that has such a row has the section.
+//! its writer's commit here. So does one that a writer puts again unchanged. Only a segment that has such a row has the sections.
 
 use std::io;
 
@@ -10,38 +10,62 @@ use tidemark_segment::{Paged, SectionWriter, Sections, undecodable};
 
 use super::columns;
 
-/// One of the [`columns`], with a value for every row.
-const SECTION: &str = "s.wrote";
+/// Each is one of the [`columns`], with a value for every row.
+const COMMITS: &str = "s.wrote";
+const STAMP_RISES: &str = "s.rise";
 
-pub struct WrittenSection(Option<Paged>);
+#[derive(Clone, Copy)]
+pub struct Written {
+    pub commit: Commit,
+    /// How far a keyword row's stamp is above that put's.
+    pub stamp_rise: u64,
+}
 
-impl WrittenSection {
-    /// Takes each row's birth, and its writer's commit.
+pub struct WrittenSections {
+    commits: Option<Paged>,
+    stamp_rises: Option<Paged>,
+}
+
+impl WrittenSections {
+    /// `rows` also gives each row's birth.
     pub fn write(
-        rows: impl Iterator<Item = (Commit, Commit)> + Clone,
+        rows: impl Iterator<Item = (Commit, Written)> + Clone,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
-        if rows.clone().all(|(born, written)| born == written) {
-            return Ok(());
+        let mut column = |section, value: fn(Written) -> u64| {
+            let mut packed = Vec::new();
+            columns::pack(&Vec::from_iter(rows.clone().map(|(_, written)| value(written))), &mut packed);
+            out.section(section, &packed)
+        };
+        if rows.clone().any(|(born, written)| born != written.commit) {
+            column(COMMITS, |written| written.commit.0)?;
+            if rows.clone().any(|(_, written)| written.stamp_rise > 0) {
+                column(STAMP_RISES, |written| written.stamp_rise)?;
+            }
         }
-        let mut packed = Vec::new();
-        columns::pack(&Vec::from_iter(rows.map(|(_, written)| written.0)), &mut packed);
-        out.section(SECTION, &packed)
+        Ok(())
     }
 
     pub fn open(sections: &Sections) -> Self {
-        Self(sections.paged(SECTION).ok())
+        Self { commits: sections.paged(COMMITS).ok(), stamp_rises: sections.paged(STAMP_RISES).ok() }
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.as_ref().map_or(0, Paged::len)
+        self.commits.iter().chain(&self.stamp_rises).map(Paged::len).sum()
     }
 
     /// Nothing, if the segment has no moved rows, or is from a release that did not mark them.
     #[inline]
     pub fn commit(&self, row: u32) -> Option<Commit> {
-        Some(Commit(
-            columns::value_at(self.0.as_ref()?, row as usize).unwrap_or_else(|| undecodable(SECTION)),
-        ))
+        Some(Commit(value_at(self.commits.as_ref()?, COMMITS, row)))
     }
+
+    pub fn stamp_rise(&self, row: u32) -> u64 {
+        self.stamp_rises.as_ref().map_or(0, |column| value_at(column, STAMP_RISES, row))
+    }
+}
+
+#[inline]
+fn value_at(column: &Paged, section: &'static str, row: u32) -> u64 {
+    columns::value_at(column, row as usize).unwrap_or_else(|| undecodable(section))
 }

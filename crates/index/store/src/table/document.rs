@@ -210,7 +210,12 @@ impl Document {
         let cut = match kept[index] {
             Some(own) if own.revision() > doubted => return PerIndex::default(),
             Some(_) => doubted,
-            None => self.sealed(&view.seals),
+            // A removal took the index's revisions as a delete would have.
+            None => self
+                .highest_removed(index, view.at[index])
+                .unwrap_or_default()
+                .revision
+                .max(self.sealed(&view.seals)),
         };
         kept.map(|other| other.filter(|it| it.revision() > doubted).map(|it| (it, cut)))
     }

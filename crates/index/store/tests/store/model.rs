@@ -194,8 +194,12 @@ impl Model {
             let has = self.unsealed(view, document);
             let doubted = self.doubts(view, document).iter().map(|it| it.through.0).max();
             let doubted = doubted.filter(|_| self.unsealed_above(view, document, 0)[index].is_some());
-            let cut = self.sealed(view, document).max(doubted.unwrap_or(0));
-            let since = |holder| Some(has[holder]?.arrivals.iter().find(|arrival| arrival.0 > cut)?.1);
+            let removed = self.at(view, index).highest_removed(document).map(|it| it.revision.0);
+            let cut = self.sealed(view, document).max(doubted.or(removed).unwrap_or(0));
+            let since = |holder| {
+                let held: &Held = has[holder]?;
+                Some(held.arrivals.iter().find(|arrival| arrival.0 > cut || arrival.0 == held.revision)?.1)
+            };
             let since = Index::ALL.into_iter().filter_map(since).min().filter(|_| has[index].is_none())?;
             Some(MissingDocument { since, key: key(document), id: id(document), is_waived: false })
         };

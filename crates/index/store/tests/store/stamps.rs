@@ -1,7 +1,7 @@
 //! Of two puts with one revision, an index holds the one with the higher stamp.
 
 use tidemark_core::{Commit, Index, PutStamp, PutVersion, Revision};
-use tidemark_requests::{ExportPuts, Removal};
+use tidemark_requests::{ExportPuts, Fetch, Removal};
 use tidemark_store::Store;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
@@ -103,5 +103,20 @@ fn a_late_copy_of_removed_vectors_does_not_push_aside_the_new_ones_in_its_commit
         history.commit(index, [edit_sent_at(0), edit_sent_at(20)]);
         history.feed(&store);
         assert_eq!(exported_stamp(&store, &history, index), PutStamp::ZERO);
+    }
+}
+
+#[test]
+fn a_text_that_is_sent_again_keeps_its_first_stamp_until_it_changes() {
+    let (mut history, disk, mut store) = loaded(0);
+    for (stamp, text, first) in [(3, 0, 3), (5, 0, 3), (7, 0, 3), (9, 1, 9)] {
+        history.commit_to_all([Op::Stamped(0, 1, PutStamp(stamp), Filing::from_seed(text))]);
+        history.expire();
+        history.feed(&store);
+        compact(&store);
+        store = restart(store, &disk);
+        let request = Fetch { view: history.view(), keys: vec![key(0)], snippets: None };
+        let fetched = store.fetch(&request, &|| false).unwrap().remove(0).unwrap();
+        assert_eq!([fetched.stamp, fetched.first_stamp], [stamp, first].map(PutStamp));
     }
 }

@@ -141,3 +141,18 @@ fn an_erased_filing_gives_up_its_entry_once_every_index_has_deleted_it() {
     compact(&store);
     assert_eq!(restart(store, &disk).table_entries(), 20);
 }
+
+#[test]
+fn a_correction_is_missing_from_its_own_time_once_an_erasure_has_taken_its_drafts_vector() {
+    let (mut history, _, store) = loaded(0);
+    for revision in [1, 2] {
+        history.commit_to_all([Op::Stamped(FILING, revision, PutStamp::ZERO, Filing::from_seed(1))]);
+        history.now = history.now.plus_millis(10_000);
+    }
+    history.commit(Index::Keyword, [Op::Veil(veil(FILING, 2))]);
+    let corrected = later(&mut history, Index::Keyword, put(FILING, 3));
+    let version = PutVersion { revision: Revision(2), stamp: PutStamp::ZERO };
+    history.commit(Index::Dense, [Op::Remove(Removal { key: key(FILING), version })]);
+    history.feed(&store);
+    assert_eq!(missing(&store, history.view(), Index::Dense, None), [(corrected, false)]);
+}
