@@ -3,12 +3,12 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Cause, Revision};
+use tidemark_core::{Cause, Doubt, Revision};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Session;
 
-/// Why a filing may be sealed.
+/// Why a filing is withheld.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DoubtCause {
@@ -18,6 +18,10 @@ pub enum DoubtCause {
     EarlierText,
     ImportedVeil,
     UnknownOutcome,
+    Veil,
+    Reopened,
+    EarlierRevision,
+    AfterSeal,
     /// One that a later release has added.
     #[serde(other)]
     Other,
@@ -32,6 +36,10 @@ impl From<Cause> for DoubtCause {
             Cause::EarlierText => Self::EarlierText,
             Cause::ImportedVeil => Self::ImportedVeil,
             Cause::UnknownOutcome => Self::UnknownOutcome,
+            Cause::Veil => Self::Veil,
+            Cause::Reopened => Self::Reopened,
+            Cause::EarlierRevision => Self::EarlierRevision,
+            Cause::AfterSeal => Self::AfterSeal,
         }
     }
 }
@@ -39,38 +47,38 @@ impl From<Cause> for DoubtCause {
 impl fmt::Display for DoubtCause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::Rule => "it matched a seal rule, but perhaps only before the rule was made",
+            Self::Rule => "it matches a rule, or once did",
             Self::EndedSeal => "it matches a seal that has ended, and may be history that the seal covered",
-            Self::Value => "one of its values may be another way to write that of a seal",
+            Self::Value => "one of its values may be another way to write that of a rule",
             Self::EarlierText => "it may be a sealed draft that was sent again",
             Self::ImportedVeil => {
                 "another cluster sealed a draft of this revision, and did not show this text"
             }
             Self::UnknownOutcome => "an audit log names its delete, but not whether that was saved",
+            Self::Veil => "an earlier release hid a text of this revision",
+            Self::Reopened => "an earlier release found it public, or sealed an earlier revision by filter",
+            Self::EarlierRevision => "only a later revision was released",
+            Self::AfterSeal => "an earlier revision was settled as sealed",
             Self::Other => "it may be sealed",
         })
     }
 }
 
-fn rule_of(cause: Cause) -> Option<String> {
-    cause.order().map(|order| format!("{:016x}", order.rule))
-}
-
-/// A put that is saved, but not shown until an admin settles its filing's doubt. It need not be sent again.
+/// A put that is saved, but not shown until an admin releases it. It need not be sent again.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct Withheld {
     pub id: String,
     #[schema(value_type = u64)]
     pub revision: Revision,
     pub cause: DoubtCause,
-    /// The id of the seal by filter that raised the doubt, if one did.
+    /// The rule that withholds it, if one does. That rule's `id` is this, or this with a suffix.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rule: Option<String>,
 }
 
 impl Withheld {
-    pub fn new(id: String, revision: Revision, cause: Cause) -> Self {
-        Self { id, revision, cause: cause.into(), rule: rule_of(cause) }
+    pub fn new(id: String, revision: Revision, doubt: &Doubt) -> Self {
+        Self { id, revision, cause: doubt.cause.into(), rule: doubt.rule() }
     }
 }
 
@@ -97,9 +105,15 @@ pub struct DoubtedFiling {
     pub id: Option<String>,
     /// A hash of its id.
     pub key: String,
-    /// That of the text which a settlement decides on. Null if the keyword index holds none that is unsealed.
+    /// The one that a settlement decides on: that of its text, or with `only_vectors` the highest that is withheld.
     #[schema(value_type = Option<u64>)]
     pub revision: Option<Revision>,
+    /// Its text is shown, or it has none. Only vectors are withheld.
+    #[serde(default)]
+    pub only_vectors: bool,
+    /// It can be released only `whole`, or once it has a text under a higher revision.
+    #[serde(default)]
+    pub needs_revision: bool,
     pub doubts: Vec<ListedDoubt>,
     /// A hash of its text, its revision and its `doubts`. Unlike `look`, it stays the same if the text is put again.
     pub digest: String,
@@ -107,10 +121,10 @@ pub struct DoubtedFiling {
     pub look: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct ListedDoubt {
     pub cause: DoubtCause,
-    /// The id of the seal by filter that raised it, if one did.
+    /// The rule that raised it, if one did. That rule's `id` is this, or this with a suffix.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rule: Option<String>,
     /// It hides the revisions up to this one.
@@ -119,8 +133,15 @@ pub struct ListedDoubt {
 }
 
 impl ListedDoubt {
-    pub fn new(cause: Cause, through: Revision) -> Self {
-        Self { cause: cause.into(), rule: rule_of(cause), through }
+    pub fn new(doubt: &Doubt) -> Self {
+        Self { cause: doubt.cause.into(), rule: doubt.rule(), through: doubt.through }
+    }
+
+    /// Whether the rule with this id raised it, or an earlier one with the same filter and extent.
+    pub fn is_of(&self, id: &str) -> bool {
+        let suffix =
+            self.rule.as_ref().and_then(|name| id.to_ascii_lowercase().strip_prefix(name).map(String::from));
+        suffix.is_some_and(|it| it.is_empty() || it.strip_prefix('-').is_some_and(|it| !it.contains('-')))
     }
 }
 
@@ -136,6 +157,9 @@ pub enum Finding {
 #[serde(deny_unknown_fields)]
 pub struct SettleRequest {
     pub finding: Finding,
+    /// With `public`: releases every revision that is not sealed, and not only the listed one and those after it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole: bool,
     /// The `look` of each filing, as it was listed. There may be 200.
     pub looks: Vec<String>,
 }
@@ -147,8 +171,11 @@ impl SettleRequest {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SettleResponse {
-    /// The keys of the filings that are not settled so, because they were put, deleted, doubted or settled otherwise since their look.
+    /// The keys of the filings that are not settled so: those in `refused`, and those that have changed since their look.
     pub changed: Vec<String>,
+    /// The keys of those that were not released, since they are listed with `needs_revision`.
+    #[serde(default)]
+    pub refused: Vec<String>,
     /// A read with it includes the settlements of the others.
     pub session: Session,
 }

@@ -46,8 +46,8 @@ pub use read::{
 };
 pub use receipts::{OpenedReceipt, ReceiptRequest};
 pub use seals::{
-    Seal, SealImport, SealOrderRequest, SealOrderResponse, SealPage, SealQuery, SealRule, SealRuleList,
-    SealRuleRequest, SealRuleResponse, Sweep, SweepProgress, WithholdRequest,
+    Lifted, OldSeal, Seal, SealImport, SealOrderRequest, SealOrderResponse, SealPage, SealQuery, SealRule,
+    SealRuleList, SealRuleRequest, SealRuleResponse, Sweep, SweepProgress, WithholdRequest,
 };
 pub use search::{
     CollapseBy, Direction, Hit, Passage, Ranking, Reason, Scores, SearchRequest, SearchResponse, Snippet,

@@ -15,11 +15,11 @@ use crate::{ByIndex, ListedDocument, SearchFilter, Session};
 #[serde(deny_unknown_fields)]
 pub struct SealOrderRequest {
     pub filter: SearchFilter,
-    /// Seals the filings that match through this revision. Give this or `forever`.
+    /// Withholds the filings that match through this revision. Give this or `forever`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub through: Option<Revision>,
-    /// Seals them for ever, and leaves a rule that seals later matches.
+    /// Withholds all their revisions.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub forever: bool,
     /// From the last answer. The request then goes on with that order, and places no new one.
@@ -34,11 +34,11 @@ pub struct SealOrderRequest {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SealOrderResponse {
-    /// The rule that `forever` has left.
+    /// It stands until it is lifted.
     pub rule: Option<SealRule>,
-    /// The filings that this request sealed.
+    /// One page of the matching filings that the rule withholds.
     pub documents: Vec<ListedDocument>,
-    /// The commit in which each index saved their seals, or null.
+    /// The keyword commit that withheld them, or null if they all were already. The other two are null.
     #[schema(value_type = ByIndex<Option<u64>>)]
     pub commits: PerIndex<Option<Commit>>,
     /// Null once the seal is complete. Until then, send the request again with it. The cluster completes the seal either way.
@@ -48,7 +48,7 @@ pub struct SealOrderResponse {
 /// The answer to `POST /v1/seal-orders/sweep`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SweepProgress {
-    /// How many seals and rules have yet to reach all the filings that came before them.
+    /// How many rules have yet to reach all the filings that came before them.
     pub unswept: usize,
 }
 
@@ -63,7 +63,7 @@ pub struct SealRuleRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub created: Option<Timestamp>,
-    /// The rule is another cluster's, so old revisions of filings that have stopped matching may yet arrive here.
+    /// The filter is from a rule of 0.3.0 or earlier, so it is read as those were.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub imported: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -77,34 +77,53 @@ pub struct SealRuleRequest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Sweep {
-    /// Those that match in their newest revision are sealed for ever. An imported rule only veils them.
+    /// The request withholds a page of them.
     #[default]
+    #[serde(alias = "matching")]
     Forever,
-    /// Each is sealed only through the version that matches. A new rule then counts as `imported`.
-    Matching,
     /// They are left to a later request, or to the cluster, which takes over after a few seconds.
     None,
 }
 
-/// Seals every filing that the keyword index receives and that matches.
+/// Withholds every filing that matches, now or later.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SealRule {
     pub id: String,
     pub filter: SearchFilter,
+    /// The highest revision that it withholds. It is left out for a rule that withholds all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub through: Option<Revision>,
     #[schema(value_type = String, format = DateTime)]
     pub created: Timestamp,
-    /// The matching filings that came before the rule have all been sealed.
+    /// The matching filings that came before the rule have all been withheld.
     pub swept: bool,
-    /// It is another cluster's, and has not been made here since.
-    #[serde(default, skip_serializing_if = "Not::not")]
-    pub imported: bool,
+}
+
+/// A seal by filter that had ended, or a rule that was lifted, before 0.6.0. Only hashes of its values are known. It withholds
+/// the puts that match until it is lifted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct OldSeal {
+    pub id: String,
+    /// As for a rule.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub through: Option<Revision>,
+}
+
+/// The answer to `DELETE /v1/seal-rules/{id}`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Lifted {
+    Rule(SealRule),
+    OldSeal(OldSeal),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SealRuleResponse {
     /// To wait until it is `swept`, send the request again with its `created`.
     pub rule: SealRule,
-    /// Those that this request sealed.
+    /// Some of the matching filings that the rule withholds.
     pub documents: Vec<ListedDocument>,
 }
 
@@ -112,6 +131,8 @@ pub struct SealRuleResponse {
 pub struct SealRuleList {
     /// Oldest first.
     pub rules: Vec<SealRule>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub old_seals: Vec<OldSeal>,
 }
 
 /// `POST /v1/receipts/withhold`

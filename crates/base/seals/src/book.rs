@@ -7,30 +7,37 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Filter, Timestamp, ValueHash, record::Delete};
+use tidemark_core::{Commit, DocKey, Filter, Timestamp, ValueHash, record::Delete, short_hash};
 
 use crate::{
-    Conversions, Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, Screen, SealOrder,
-    StandingOrder,
+    Edition, End, EndedOrder, EndedOrders, Extent, OrderId, Orders, RuleId, SealOrder, StandingOrder,
+    StandingOrders, conversions::Conversions,
 };
 
 /// A cluster that takes over another's rules sweeps for each of them.
 const MAX_STANDING: usize = 10_000;
 /// The standing orders travel in one message, and are in every snapshot.
 const MAX_STANDING_BYTES: usize = 8 << 20;
-/// An order that ends with its sweep may pass those limits by a tenth, so that rules never use up its room.
+/// Before 0.6.0 an order that ended with its sweep could pass those limits by a tenth. Such a cluster's orders must all fit here.
 const SPARE_PART: usize = 10;
 /// Room for about 600,000 ended orders of one docket each.
 const MAX_ENDED_BYTES: usize = 32 << 20;
-/// Rules are taken beyond that, while there is this much room for all ends, theirs included. So none is ever too large to lift.
+/// Orders are taken beyond that, while there is this much room for all ends, theirs included. So none is ever too large to lift.
 const ROOM_WITH_RULES: usize = 48 << 20;
 /// A restore or an import has room for all that a full cluster holds.
 const ROOM_WITH_IMPORTS: usize = 64 << 20;
 
-/// Names the set of filters that puts must be tested against. It depends only on that set and on the random ids of
-/// imports and of erasures' reservations, so it keeps its meaning even if a forced recovery takes the log back. The default is that of no orders.
+/// Names the orders that puts must be tested against. It is no count, so it keeps its meaning even if a forced recovery takes
+/// the log back. The default is that of no orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RulesVersion(pub(crate) u64);
+
+impl RulesVersion {
+    pub(crate) fn of(standing: Edition, ended: Edition) -> Self {
+        // One commit may change both lists, and give them the same edition.
+        Self(standing ^ ended.rotate_left(1))
+    }
+}
 
 /// Part of the log's format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,16 +50,16 @@ pub enum OrderChange {
     Lift(RuleId),
     /// Adds the orders and ends of another cluster, or of lost commits. Repeating it changes nothing.
     Unite { standing: Vec<StandingOrder>, ended: Vec<EndedOrder>, kinship: Kinship },
-    /// Only in the logs of earlier releases: see [`Conversions`].
+    /// Only in the logs of earlier releases: see [`crate::conversions`].
     Reserve { reservation: u64, keys: Vec<DocKey> },
     /// Likewise. It deletes some of the reserved filings, and is refused unless that reservation still stands.
     Convert { reservation: u64, deletes: Vec<Delete> },
     /// Only in the logs of 0.4.0. It adds ends as [`Self::Unite`] does, unless analysts can read an index whose writers are
     /// behind `began`.
     ImportEnds { ended: Vec<EndedOrder>, kinship: Kinship, began: Timestamp },
-    /// Ends those of these orders that still stand. It is refused if none does.
+    /// Lifts those of these orders and [old seals](EndedOrder::stands) that still stand. It is refused if none does.
     LiftOrders(Vec<OrderId>),
-    /// Adds orders and ends as [`Self::Unite`] does, but on a caller's word. It is no import, so it begins no refill.
+    /// Only in the logs of 0.5.0. It is a [`Self::Unite`] that began no refill.
     Record { standing: Vec<StandingOrder>, ended: Vec<EndedOrder>, kinship: Kinship },
 }
 
@@ -80,6 +87,8 @@ pub struct Moment {
     pub shown_through: Option<Timestamp>,
     /// A release before 0.5.0 made the commit, so its limits hold.
     pub is_earlier: bool,
+    /// False before 0.6.0, when a sweep ended an order with `through`, and no end was [`End::Lifted`].
+    pub lifts_for_good: bool,
 }
 
 /// A union that is refused keeps what it had added until then.
@@ -97,12 +106,13 @@ pub struct OrderBook {
     pub(crate) standing: BTreeMap<OrderId, StandingOrder>,
     /// No id is in both maps.
     pub(crate) ended: BTreeMap<OrderId, EndedOrder>,
+    /// Only for the ticks of releases before 0.6.0.
     version: RulesVersion,
     pub(crate) standing_edition: Edition,
     pub(crate) ended_edition: Edition,
     standing_bytes: usize,
     ended_bytes: usize,
-    pub(crate) conversions: Arc<Conversions>,
+    conversions: Conversions,
     /// Some `swept_at` is [`Commit::NEVER`], because earlier releases noted none.
     pub(crate) has_undated_sweeps: bool,
 }
@@ -156,21 +166,48 @@ fn parts<T: Serialize>(all: Vec<T>, bytes: usize) -> impl Iterator<Item = Vec<T>
 }
 
 impl OrderBook {
+    /// That of [`Self::orders`].
     pub fn version(&self) -> RulesVersion {
+        RulesVersion::of(self.standing_edition, self.ended_edition)
+    }
+
+    /// What the ticks of releases before 0.5.0 took for it.
+    pub fn earlier_version(&self) -> RulesVersion {
         self.version
     }
 
-    pub fn conversions(&self) -> &Conversions {
-        &self.conversions
+    /// What those of 0.5.0 did.
+    pub fn version_of_refills(
+        &self,
+        refilling_since: Option<Timestamp>,
+        was_recovered: bool,
+    ) -> RulesVersion {
+        let has_ended = !self.ended.is_empty() || was_recovered;
+        let salt = refilling_since.map_or(has_ended.into(), |since| short_hash(&(since, self.ended_edition)));
+        RulesVersion(self.version.0 ^ salt)
+    }
+
+    /// For the first commit of 0.6.0. Earlier sweeps passed over other spellings, so each is made again. Voters may have
+    /// different editions, if one has replayed an old log and another has read a snapshot.
+    pub fn upgrade(&mut self, edition: Edition) {
+        self.standing.values_mut().for_each(|it| it.is_swept = false);
+        self.standing_edition = if self.standing.is_empty() { 0 } else { edition };
+        self.renew_ended_edition(edition);
+    }
+
+    /// Whether a put may be withheld.
+    pub fn tests_puts(&self) -> bool {
+        !self.standing.is_empty() || self.ended.values().any(EndedOrder::stands)
     }
 
     pub fn standing(&self) -> impl ExactSizeIterator<Item = &StandingOrder> {
         self.standing.values()
     }
 
-    /// Whether the order stands, and its sweep has not ended.
-    pub fn is_unswept(&self, id: OrderId) -> bool {
-        self.standing.get(&id).is_some_and(|it| !it.is_swept)
+    /// A copy of the standing orders, unless the caller has their edition.
+    pub fn standing_unless(&self, known: Edition) -> Option<Arc<StandingOrders>> {
+        let copy = || StandingOrders::new(self.standing_edition, self.standing().cloned().collect());
+        (known != self.standing_edition).then(copy).map(Arc::new)
     }
 
     /// A copy of the ended orders, unless the caller has their edition.
@@ -180,7 +217,19 @@ impl OrderBook {
     }
 
     pub fn orders(&self) -> Orders {
-        Screen { book: self, refilling_since: None, was_recovered: false }.orders()
+        Orders {
+            standing: self.standing_unless(0).unwrap_or_default(),
+            ended: self.ended_unless(0).unwrap_or_default(),
+        }
+    }
+
+    /// The orders with one filter. Their version is that of them all.
+    pub fn orders_of(&self, rule: RuleId) -> Orders {
+        Orders {
+            standing: StandingOrders::new(self.standing_edition, self.standing_of(rule).cloned().collect())
+                .into(),
+            ended: EndedOrders::new(self.ended_edition, self.ended_of(rule).cloned().collect()).into(),
+        }
     }
 
     pub fn change(&mut self, change: &OrderChange, now: Moment) -> Result<(), Refused> {
@@ -193,18 +242,23 @@ impl OrderBook {
                 Ok(())
             }
             OrderChange::Reserve { reservation, keys } => {
-                Arc::make_mut(&mut self.conversions).reserve(*reservation, keys);
+                self.conversions.reserve(*reservation, keys);
                 self.version.0 ^= reservation;
                 self.standing_edition = now.edition;
                 Ok(())
             }
-            OrderChange::Convert { reservation, deletes } => {
+            OrderChange::Convert { reservation, .. } => {
                 self.conversions.reservation().filter(|it| it == reservation).ok_or(Refused::NotReserved)?;
-                Arc::make_mut(&mut self.conversions).convert(deletes, now.commit);
+                self.conversions.convert();
                 self.standing_edition = now.edition;
                 Ok(())
             }
             OrderChange::Lift(rule) => self.lift(self.rule(*rule).map(StandingOrder::ended).collect(), now),
+            OrderChange::LiftOrders(ids) if now.lifts_for_good => {
+                let old_seal = |id| self.ended.get(id).filter(|it| it.stands()).map(EndedOrder::lifted);
+                let lifted = |id| self.standing.get(id).map(StandingOrder::lifted).or_else(|| old_seal(id));
+                self.lift(ids.iter().filter_map(lifted).collect(), now)
+            }
             OrderChange::LiftOrders(ids) => self.lift(
                 ids.iter().filter_map(|id| self.standing.get(id)).map(StandingOrder::ended).collect(),
                 now,
@@ -237,8 +291,8 @@ impl OrderBook {
             raise(&mut order.binds_before);
             match &mut order.end {
                 End::Swept(commit) | End::Imported(Some(commit)) => raise(commit),
-                End::Earlier(past) => past.reach.commit.iter_mut().for_each(raise),
-                End::Withdrawn | End::Unswept | End::Recorded | End::Imported(None) => {}
+                End::Earlier(past) | End::Lifted(Some(past)) => past.reach.commit.iter_mut().for_each(raise),
+                End::Withdrawn | End::Unswept | End::Recorded | End::Imported(None) | End::Lifted(None) => {}
             }
             self.ended_edition = edition;
         }
@@ -250,7 +304,7 @@ impl OrderBook {
         {
             return Ok(());
         }
-        match order.is_rule() {
+        match order.is_rule() || now.lifts_for_good {
             true if now.is_earlier => {}
             true => self.check_room_for_ends(ROOM_WITH_RULES, now)?,
             false => self.check_room_for_ends(MAX_ENDED_BYTES, now)?,
@@ -278,7 +332,7 @@ impl OrderBook {
         standing.is_swept = true;
         standing.swept_at.get_or_insert(now.commit);
         self.standing_edition = now.edition;
-        if !standing.order.is_rule() {
+        if !standing.order.is_rule() && !now.lifts_for_good {
             let ended = standing.ended();
             self.insert_ended(ended, now);
         }
@@ -319,6 +373,11 @@ impl OrderBook {
     }
 
     fn unite_ended(&mut self, theirs: &EndedOrder, kinship: Kinship, now: Moment) -> Result<(), Refused> {
+        let is_lift = matches!(theirs.end, End::Lifted(_));
+        if let Some(own) = self.ended.get(&theirs.id).filter(|own| is_lift && own.stands()) {
+            self.insert_ended(own.lifted(), now);
+            return Ok(());
+        }
         let adds_nothing = |own: &EndedOrder| own.end != End::Withdrawn || theirs.end == End::Withdrawn;
         if self.ended.get(&theirs.id).is_some_and(adds_nothing) || self.has_joined_earlier(theirs) {
             return Ok(());
@@ -328,10 +387,12 @@ impl OrderBook {
         }
         // An order that has been swept here has hidden every match since.
         if let Some(own) = self.standing.get(&theirs.id).filter(|own| own.swept_at.is_some()) {
-            self.insert_ended(own.ended(), now);
+            let end = if now.lifts_for_good && !theirs.stands() { own.lifted() } else { own.ended() };
+            self.insert_ended(end, now);
             return Ok(());
         }
         let end = match (theirs.end, kinship) {
+            (End::Lifted(past), _) => End::Lifted(past.filter(|_| kinship == Kinship::Restored)),
             (end @ (End::Withdrawn | End::Recorded), _) => end,
             (End::Imported(_), Kinship::Stranger) => End::Imported(None),
             (End::Imported(swept_at), _) => End::Imported(swept_at.map(|at| at.min(now.commit))),
@@ -353,8 +414,8 @@ impl OrderBook {
     pub(crate) fn insert_standing(&mut self, standing: StandingOrder, now: Moment) -> Result<(), Refused> {
         let order = &standing.order;
         let bytes = self.standing_bytes + encoded_size(&order.filter);
-        let limit =
-            |of_rules: usize| if order.is_rule() { of_rules } else { of_rules + of_rules / SPARE_PART };
+        let has_spare = if now.lifts_for_good { !standing.is_own } else { !order.is_rule() };
+        let limit = |usual: usize| if has_spare { usual + usual / SPARE_PART } else { usual };
         if self.standing.len() >= limit(MAX_STANDING) || bytes > limit(MAX_STANDING_BYTES) {
             return Err(Refused::TooManyStanding {
                 limit: MAX_STANDING as u32,
@@ -389,7 +450,9 @@ impl OrderBook {
         self.remove_standing(order.id, now);
         self.ended_bytes += encoded_size(&order);
         self.ended_edition = now.edition;
-        self.ended.insert(order.id, order);
+        if let Some(replaced) = self.ended.insert(order.id, order).filter(|_| now.lifts_for_good) {
+            self.ended_bytes -= encoded_size(&replaced);
+        }
     }
 
     fn check_room_for_ends(&self, room: usize, now: Moment) -> Result<(), Refused> {
@@ -416,45 +479,5 @@ impl OrderBook {
     /// The orders that make up a rule: this cluster's own, and those that it has taken from others.
     pub(crate) fn rule(&self, rule: RuleId) -> impl Iterator<Item = &StandingOrder> {
         self.standing_of(rule).filter(|it| it.order.is_rule())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidemark_core::{Condition, DocKey, PutStamp, PutVersion, Revision, Scalar};
-
-    use super::*;
-    use crate::{Delivery, Filing, Row, Source};
-
-    const NOW: Moment =
-        Moment { commit: Commit(1), time: Timestamp(0), edition: 1, shown_through: None, is_earlier: false };
-
-    fn place(book: &mut OrderBook, docket: usize, extent: Extent) -> Result<(), Refused> {
-        let condition = Condition::AnyOf(vec![Scalar::Text(format!("d{docket}"))]);
-        let filter = Arc::new(Filter(vec![("docket".into(), condition)]));
-        let nonce = book.standing.len() as u64;
-        book.change(&OrderChange::Place { filter, extent, nonce }, NOW)
-    }
-
-    #[test]
-    fn past_the_limit_only_a_new_rule_is_refused() {
-        let mut book = OrderBook::default();
-        (0..MAX_STANDING).for_each(|docket| place(&mut book, docket, Extent::Forever).unwrap());
-        assert_eq!(place(&mut book, 0, Extent::Forever), Ok(()));
-        let refused = place(&mut book, MAX_STANDING, Extent::Forever);
-        assert!(matches!(refused, Err(Refused::TooManyStanding { .. })));
-        assert_eq!(place(&mut book, MAX_STANDING, Extent::Through(Revision(1))), Ok(()));
-    }
-
-    #[test]
-    fn a_put_that_many_orders_match_leaves_one_veil_which_covers_it() {
-        let mut book = OrderBook::default();
-        (0..3).for_each(|docket| place(&mut book, docket, Extent::Forever).unwrap());
-        let version = PutVersion { revision: Revision(2), stamp: PutStamp(5) };
-        let row = Row { key: DocKey::of("a"), version, fields: r#"{"docket": ["d0", "d1", "d2"]}"# };
-        let delivery = Delivery { watermark: Some(Timestamp(-1)), ..Delivery::default() };
-        let verdict = book.orders().judge(&row, Source::Writer { filing: Filing::default(), delivery });
-        assert_eq!((verdict.admits, verdict.veils.len(), verdict.doubts.len()), (false, 1, 3));
-        assert!(verdict.veils[0].covers(version, || row.fields));
     }
 }

@@ -106,14 +106,14 @@ impl From<PastSeal> for EndedOrder {
 impl EndedOrder {
     /// Whether it is the end of that order. Earlier releases noted a lift only as a past seal, with no id.
     pub fn ends(&self, order: &SealOrder) -> bool {
-        let End::Earlier(past) = self.end else { return self.id == order.id };
+        let Some(past) = self.past() else { return self.id == order.id };
         let is_lift = self.through == Extent::Forever.through() && past.swept_before.is_some();
         is_lift && order.is_earlier_rule() && self.id.rule == order.rule() && order.created <= past.ended
     }
 
     /// Both must have one filter.
     fn has_joined(&self, theirs: &Self) -> bool {
-        let (End::Earlier(own), End::Earlier(past)) = (self.end, theirs.end) else { return false };
+        let (Some(own), End::Earlier(past)) = (self.past(), theirs.end) else { return false };
         // A restore set the time of a sweep to 0.
         let has_sweep = past.swept_before <= own.swept_before || own.swept_before == Some(Timestamp(0));
         self.through == theirs.through
@@ -138,22 +138,6 @@ impl PastEnd {
 
     pub(crate) fn swept_after(self, at: CommitStamp) -> bool {
         Some(at.time) < self.swept_before
-    }
-
-    /// Whether one of the seals that share it came after a backup.
-    pub(crate) fn used_after(self, at: CommitStamp, through: Revision) -> bool {
-        // A lift that was repeated after a recovery has a later commit than the rule stood for.
-        let commit = self.reach.commit.filter(|_| through != Extent::Forever.through());
-        let is_reached = Reach { commit, ..self.reach }.includes(at.commit, at.time);
-        at.time < self.ended && (self.swept_before.is_none() || is_reached)
-    }
-
-    /// Whether it may have swept after `last`, a lost commit. A recovery raises commit numbers above the lost ones, but not
-    /// commit times.
-    pub(crate) fn may_follow_loss(self, last: CommitStamp, through: Revision) -> bool {
-        let Some(swept_before) = self.swept_before else { return false };
-        let repeats_lost_lift = through == Extent::Forever.through() && swept_before < self.ended;
-        self.swept_after(last) || (self.reach.includes(last.commit, last.time) && !repeats_lost_lift)
     }
 }
 
@@ -182,6 +166,7 @@ impl OrderBook {
             edition: book.edition,
             shown_through: None,
             is_earlier: true,
+            lifts_for_good: false,
         };
         let mut orders = Self::default();
         for (id, rule) in book.rules {
@@ -267,9 +252,7 @@ impl OrderBook {
 impl EndedOrders {
     /// Whether `theirs` is a past seal that has been joined into one of these.
     pub fn has_joined_earlier(&self, theirs: &EndedOrder) -> bool {
-        let all = self.iter().as_slice();
-        let same = all[all.partition_point(|it| it.id.rule < theirs.id.rule)..].iter();
-        same.take_while(|it| it.id.rule == theirs.id.rule).any(|own| own.has_joined(theirs))
+        self.of_rule(theirs.id.rule).any(|own| own.has_joined(theirs))
     }
 }
 

@@ -1,20 +1,20 @@
-//! Seals by filter: their orders, and every verdict on what they cover. Nothing here does any I/O.
+//! Seals by filter: rules withhold, and people seal. Nothing here does any I/O.
 //!
 //! A cluster's seals are sets of facts, which only grow:
 //!
-//! | Fact | Kept by |
-//! | --- | --- |
-//! | A delete, of a filing through a revision | The shards |
-//! | A [`Veil`], over a filing's version that matched a filter | The shards |
-//! | A [`Doubt`](tidemark_core::Doubt), over a filing that may be sealed, and its settlement | The shards |
-//! | A [`SealOrder`], to seal what a filter matches | The keyword sequencer's [`OrderBook`] |
-//! | An order's end, the [`EndedOrder`] | The same |
+//! | Fact | Made by | Kept by |
+//! | --- | --- | --- |
+//! | A delete, of a filing through a revision | A person or a writer | The shards |
+//! | A [`Doubt`](tidemark_core::Doubt), which withholds a filing through a revision | A rule | The shards |
+//! | Its release | An admin, by a [`Settlement`] | The shards |
+//! | A [`SealOrder`], which is a rule | An operator | The keyword sequencer's [`OrderBook`] |
+//! | Its lift, the [`EndedOrder`] | An admin | The same |
 //!
-//! Searches look only at deletes, veils and doubts. An order makes those in two ways. Its *sweep* finds the rows that the keyword
-//! index has already. Every other row, whether it comes from a writer, a receipt, a backup or a stranded replica, passes
-//! through [`Orders::judge`].
+//! Searches look only at the first three. A rule raises doubts in two ways. Its *sweep* finds the rows that the keyword index has
+//! already. Every other row, whether from a writer, a backup or a stranded replica, passes through [`Orders::catch`].
 
 mod book;
+mod catch;
 mod conversions;
 mod doubt_index;
 pub mod earlier;
@@ -23,21 +23,18 @@ mod filter_index;
 mod import;
 mod order;
 mod orders;
-mod puts;
-mod screen;
-pub mod traces;
+mod settle;
 mod transfer;
 pub mod unjudged;
 mod verdict;
 
 pub use book::{Kinship, Moment, OrderBook, OrderChange, Refused, RulesVersion};
-pub use conversions::Conversions;
+pub use catch::{Catcher, Row};
 pub use fact::{Fact, InvalidFact};
 pub use import::{Additions, ExportedVeil, OwnFiling, OwnRow};
 pub use order::{End, EndedOrder, Extent, OrderId, RuleId, SealOrder, StandingOrder};
 pub use orders::{Edition, EndedOrders, Orders, StandingOrders};
-pub use puts::{Delivery, Filing, clearance, is_doubted_edit};
-pub use screen::Screen;
+pub use settle::{Case, Settlement};
 pub use tidemark_core::{MatchedValues, Seals, Veil};
 pub use transfer::ExportedFact;
-pub use verdict::{Citation, OldCluster, Row, Source, Verdict};
+pub use verdict::Citation;

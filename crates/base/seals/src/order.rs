@@ -7,7 +7,8 @@ use std::{fmt, num::ParseIntError, ops::RangeInclusive, str::FromStr, sync::Arc}
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, Digest, Filter, HashedFilter, OrderRef, Revision, Timestamp, limits::MAX_REVISION, short_hash,
+    Commit, CommitStamp, Digest, Filter, HashedFilter, OrderRef, Revision, Timestamp, limits::MAX_REVISION,
+    short_hash,
 };
 
 use crate::earlier::PastEnd;
@@ -53,20 +54,16 @@ pub struct OrderId {
 impl OrderId {
     /// The top bits of every nonce since 0.5.0. An import hides an order's age from all else.
     const NEW: u64 = 0x7e05 << 48;
-    /// Those of a rule that its maker asked only to veil. Its filter may be of any age.
-    const VEILING: u64 = 0x7e06 << 48;
+    /// Those of a rule that was made from an old rule's filter alone.
+    const ADOPTED: u64 = 0x7e06 << 48;
     const RANDOM_BITS: u64 = (1 << 48) - 1;
 
     pub fn new_nonce(random: u64) -> u64 {
         Self::NEW | random & Self::RANDOM_BITS
     }
 
-    pub fn veiling_nonce(random: u64) -> u64 {
-        Self::VEILING | random & Self::RANDOM_BITS
-    }
-
-    pub(crate) fn only_veils(self) -> bool {
-        self.nonce & !Self::RANDOM_BITS == Self::VEILING
+    pub fn adopted_nonce(random: u64) -> u64 {
+        Self::ADOPTED | random & Self::RANDOM_BITS
     }
 
     pub(crate) fn has_new_nonce(self) -> bool {
@@ -91,12 +88,10 @@ impl From<OrderRef> for OrderId {
     }
 }
 
-/// How far an order seals, and how long it stands.
+/// Which revisions an order withholds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Extent {
-    /// It ends with its sweep.
     Through(Revision),
-    /// It is a rule, and stands until it is lifted.
     Forever,
 }
 
@@ -146,10 +141,9 @@ impl SealOrder {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StandingOrder {
     pub order: SealOrder,
-    /// An operator gave it to this cluster. Only such an order deletes. Any other may meet history that writers deliver
-    /// again, so it veils.
+    /// An operator gave it to this cluster.
     pub is_own: bool,
-    /// This cluster has sealed the matching rows that it had before the order.
+    /// This cluster has withheld the matching rows that it had before the order.
     pub is_swept: bool,
     /// It came with a restore, and the old cluster had ended its sweep.
     pub is_swept_by_ancestor: bool,
@@ -163,7 +157,12 @@ impl StandingOrder {
         Self { order, is_own: false, is_swept: false, is_swept_by_ancestor: false, swept_at: None }
     }
 
-    /// What it leaves if it ends now.
+    /// What it leaves if it is lifted now.
+    pub fn lifted(&self) -> EndedOrder {
+        self.ended().lifted()
+    }
+
+    /// What it left when it ended before 0.6.0.
     pub fn ended(&self) -> EndedOrder {
         EndedOrder {
             id: self.order.id,
@@ -204,16 +203,49 @@ pub enum End {
     /// It is another cluster's, and this one has yet to look through its own rows for it. Then it becomes [`Self::Swept`] at
     /// this commit, or [`Self::Unswept`] if there is none. It binds as those do.
     Imported(Option<Commit>),
+    /// An admin has lifted it since 0.6.0. If it was [`Self::Earlier`], it still binds by that.
+    Lifted(Option<PastEnd>),
 }
 
 impl EndedOrder {
+    /// Whether it is an *old seal*, which withholds the puts that match. Releases before 0.6.0 ended an order with its sweep, or
+    /// let it be lifted while its docket was still sealed, so only an admin can say that it is over.
+    pub fn stands(&self) -> bool {
+        !matches!(self.end, End::Withdrawn | End::Lifted(_))
+    }
+
+    /// It then binds only the rows from before it.
+    pub fn lifted(&self) -> Self {
+        Self { end: if self.stands() { End::Lifted(self.past()) } else { self.end }, ..self.clone() }
+    }
+
+    pub(crate) fn past(&self) -> Option<PastEnd> {
+        match self.end {
+            End::Earlier(past) | End::Lifted(Some(past)) => Some(past),
+            _ => None,
+        }
+    }
+
+    /// Whether a receipt of this keyword commit came before it.
+    pub fn binds_receipt(&self, at: CommitStamp) -> bool {
+        at.commit < self.binds_before
+            && self.end != End::Withdrawn
+            && self.past().is_none_or(|past| past.reach.includes(at.commit, at.time))
+    }
+
+    /// Whether its sweep may have missed a row that a backup or a stranded replica had at this keyword commit.
+    pub(crate) fn binds_row(&self, at: CommitStamp) -> bool {
+        self.binds_receipt(at)
+            || at.commit < self.binds_before && self.past().is_some_and(|it| it.swept_after(at))
+    }
+
     /// As it is handed to a cluster that may have rows which it covered.
     pub fn imported(&self) -> Self {
         let end = match self.end {
             End::Swept(commit) => End::Imported(Some(commit)),
             End::Unswept => End::Imported(None),
             End::Earlier(past) => End::Imported(past.swept_at()),
-            End::Withdrawn | End::Recorded | End::Imported(_) => self.end,
+            End::Withdrawn | End::Recorded | End::Imported(_) | End::Lifted(_) => self.end,
         };
         Self { end, ..self.clone() }
     }
@@ -224,7 +256,7 @@ impl EndedOrder {
             && match self.end {
                 End::Unswept | End::Imported(None) => true,
                 End::Swept(swept) | End::Imported(Some(swept)) => swept <= commit,
-                End::Withdrawn | End::Earlier(_) | End::Recorded => false,
+                End::Withdrawn | End::Earlier(_) | End::Recorded | End::Lifted(_) => false,
             }
     }
 

@@ -6,8 +6,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use tidemark_core::Commit;
 
 use crate::{
-    End, EndedOrder, EndedOrders, Fact, InvalidFact, OrderBook, Orders, Row, RulesVersion, StandingOrder,
-    StandingOrders,
+    End, EndedOrder, EndedOrders, Fact, InvalidFact, OrderBook, Orders, Row, StandingOrder, StandingOrders,
     earlier::{PastSeal, Reach},
 };
 
@@ -93,7 +92,7 @@ impl Orders {
         }
         standing.sort_by_key(|it| it.order.id);
         ended.sort_by_key(|it| it.id);
-        let standing = Arc::new(StandingOrders::new(RulesVersion::default(), 0, standing));
+        let standing = Arc::new(StandingOrders::new(0, standing));
         Self { standing, ended: Arc::new(EndedOrders::new(0, ended)) }
     }
 }

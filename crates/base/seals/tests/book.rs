@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidemark_core::{
-    Commit, CommitStamp, Condition, DocKey, Filter, HashedFilter, PutStamp, PutVersion, Revision, Scalar,
-    Timestamp,
+    Commit, CommitStamp, Condition, Digest, DocKey, Doubt, Filter, HashedFilter, PutVersion, Revision,
+    Scalar, Timestamp,
 };
 use tidemark_seals::{earlier::*, *};
 
@@ -19,7 +19,19 @@ fn at(commit: u64) -> Moment {
         edition: commit,
         shown_through: None,
         is_earlier: false,
+        lifts_for_good: true,
     }
+}
+
+fn before_upgrade(commit: u64) -> Moment {
+    Moment { lifts_for_good: false, ..at(commit) }
+}
+
+/// The facts that a writer's put in docket 1 is saved with.
+fn caught(book: &OrderBook) -> Vec<Doubt> {
+    let row =
+        Row { key: DocKey::of("a"), version: PutVersion::whole(Revision(1)), fields: r#"{"docket": 1}"# };
+    book.orders().catch(&row, Digest::default, None)
 }
 
 fn place(number: u64, extent: Extent, nonce: u64) -> OrderChange {
@@ -32,13 +44,12 @@ fn import(book: &mut OrderBook, standing: &[StandingOrder], ended: &[EndedOrder]
     book.change(&union, at(commit)).unwrap();
 }
 
-/// Whether a receipt shows a first revision in docket 1, which the cluster no longer has.
+/// Whether no order binds a receipt of a first revision in docket 1, which the cluster no longer has.
 fn shows(book: &OrderBook, commit: u64, time: i64) -> bool {
     let row =
         Row { key: DocKey::of("a"), version: PutVersion::whole(Revision(1)), fields: r#"{"docket": 1}"# };
     let at = CommitStamp { commit: Commit(commit), time: Timestamp(time), ..CommitStamp::default() };
-    let citation = Citation { at, seals: Seals::default(), shown: None, is_after_backup: false };
-    book.orders().judge(&row, Source::Receipt(citation)).admits
+    book.orders().catch_with(&row, Digest::default, |it| it.binds_receipt(at)).is_empty()
 }
 
 /// In the log's format 3, which has no commit.
@@ -49,13 +60,17 @@ fn past_seal(through: Revision, ended: i64) -> PastSeal {
 }
 
 #[test]
-fn a_book_that_is_full_of_rules_takes_only_those_and_seals_that_end() {
+fn a_book_that_is_full_of_rules_takes_only_those_and_another_clusters() {
     let mut book = OrderBook::default();
     (0..10_000).for_each(|number| book.change(&place(number, Extent::Forever, 1), at(1)).unwrap());
     assert_eq!(book.change(&place(0, Extent::Forever, 2), at(2)), Ok(()));
     let refused = book.change(&place(10_000, Extent::Forever, 2), at(2));
     assert!(matches!(refused, Err(Refused::TooManyStanding { .. })));
-    assert_eq!(book.change(&place(10_000, Extent::Through(Revision(1)), 2), at(2)), Ok(()));
+    let through = place(10_000, Extent::Through(Revision(1)), 2);
+    assert_eq!(book.change(&through, at(2)), refused);
+    assert_eq!(book.clone().change(&through, before_upgrade(2)), Ok(()));
+    let theirs = SealOrder::new(docket(10_000), Extent::Through(Revision(1)), Timestamp(0), 2);
+    import(&mut book, &[StandingOrder::foreign(theirs)], &[], 2);
     assert_eq!(book.standing().len(), 10_001);
 }
 
@@ -68,7 +83,7 @@ fn a_rule_that_is_lifted_before_its_sweep_ends_binds_no_receipt_and_stays_lifted
     book.change(&OrderChange::Lift(RuleId::of(&docket(1))), at(11)).unwrap();
     import(&mut book, &exported, &[], 12);
     assert!(shows(&book, 5, 5));
-    assert_eq!(book.version(), RulesVersion::default());
+    assert_eq!(caught(&book), []);
 }
 
 #[test]
@@ -92,13 +107,13 @@ fn voters_agree_whether_they_replay_an_old_rule_or_find_it_in_a_snapshot() {
     replayed.replay(&RuleChange::MarkSwept { rule, created: Timestamp(3) }, at(4)).unwrap();
 
     let rules = [(rule, Rule { filter: docket(1), created: Timestamp(3), swept: true })].into();
-    let snapshot = RuleBook { version: replayed.version(), rules, edition: 4 };
+    let snapshot = RuleBook { version: replayed.earlier_version(), rules, edition: 4 };
     let mut read = OrderBook::of_earlier_release(snapshot, [], &[].into(), &[].into());
     read.date_earlier_sweeps(at(50));
     replayed.date_earlier_sweeps(at(50));
     assert_eq!(read, replayed);
     assert_eq!(
-        postcard::to_stdvec(&read.version()),
+        postcard::to_stdvec(&read.earlier_version()),
         postcard::to_stdvec(&rule),
         "old writes name this version"
     );
@@ -144,32 +159,73 @@ fn a_book_that_is_full_of_ends_still_makes_and_lifts_rules_and_can_be_restored()
         (OrderId { rule: RuleId::of(&filter), nonce: 1 }, OrderChange::Place { filter, extent, nonce: 1 })
     };
     let (mut book, mut numbers) = (OrderBook::default(), 0..1000);
-    let mut fill = |extent, end: fn(Vec<OrderId>) -> OrderChange| {
+    let mut fill = |extent, end: fn(Vec<OrderId>) -> OrderChange, at: fn(u64) -> Moment| {
         let is_taken = |(id, order): &(OrderId, OrderChange)| {
             book.change(order, at(1)).map(|()| book.change(&end(vec![*id]), at(2)).unwrap()).is_ok()
         };
         numbers.by_ref().map(|number| long(number, extent)).take_while(is_taken).count()
     };
-    assert_eq!(fill(Extent::Through(Revision(1)), OrderChange::NoteSwept), 210);
-    assert_eq!(fill(Extent::Forever, OrderChange::LiftOrders), 105);
+    assert_eq!(fill(Extent::Through(Revision(1)), OrderChange::NoteSwept, before_upgrade), 210);
+    assert_eq!(fill(Extent::Forever, OrderChange::LiftOrders, at), 105);
     let mut restored = OrderBook::default();
     import(&mut restored, &[], &Vec::from_iter(book.orders().ended.iter().cloned()), 3);
     assert_eq!(restored.counts(), book.counts());
 }
 
 #[test]
-fn an_ancestors_later_receipt_passes_no_veil_that_has_no_stamp() {
-    let (key, version) =
-        (DocKey::of("a"), |stamp| PutVersion { revision: Revision(1), stamp: PutStamp(stamp) });
-    let shows = |veiled, is_after_backup| {
-        let veils = [Veil::new(key, version(veiled), MatchedValues::of(&docket(1), r#"{"docket": 1}"#))];
-        let seals = Seals { veils: &veils, ..Seals::default() };
-        let citation = Citation { at: CommitStamp::default(), seals, shown: None, is_after_backup };
-        Orders::default()
-            .judge(&Row { key, version: version(9), fields: "{}" }, Source::Receipt(citation))
-            .admits
-    };
-    assert_eq!([shows(0, true), shows(0, false), shows(5, true)], [false, true, true]);
+fn a_rule_through_a_revision_stands_until_it_is_lifted() {
+    let (mut book, id) = (OrderBook::default(), OrderId { rule: RuleId::of(&docket(1)), nonce: 1 });
+    book.change(&place(1, Extent::Through(Revision(3)), 1), at(10)).unwrap();
+    book.change(&OrderChange::NoteSwept(vec![id]), at(11)).unwrap();
+    let (version, facts) = (book.version(), caught(&book));
+    assert_eq!(Vec::from_iter(facts.iter().map(|it| it.through)), [Revision(3)]);
+    book.change(&place(1, Extent::Through(Revision(3)), 2), at(12)).unwrap();
+    assert_eq!((book.version(), caught(&book)), (version, facts), "a repeated rule does nothing");
+    book.change(&OrderChange::LiftOrders(vec![id]), at(13)).unwrap();
+    assert_ne!(book.version(), version);
+    assert_eq!((caught(&book), shows(&book, 10, 10), shows(&book, 11, 11)), (vec![], false, true));
+}
+
+#[test]
+fn what_had_ended_before_the_upgrade_tests_puts_until_it_is_lifted_anew() {
+    let id = OrderId { rule: RuleId::of(&docket(1)), nonce: 1 };
+    let (mut through, mut lifted, mut past) = <(OrderBook, OrderBook, OrderBook)>::default();
+    for (book, extent) in [(&mut through, Extent::Through(Revision(1))), (&mut lifted, Extent::Forever)] {
+        book.change(&place(1, extent, 1), before_upgrade(4)).unwrap();
+        book.change(&OrderChange::NoteSwept(vec![id]), before_upgrade(5)).unwrap();
+    }
+    lifted.change(&OrderChange::LiftOrders(vec![id]), before_upgrade(6)).unwrap();
+    past.replay(&RuleChange::AddPastSeal(past_seal(Revision(5), 4)), before_upgrade(5)).unwrap();
+    for mut book in [through, lifted, past] {
+        let ends = |book: &OrderBook| Vec::from_iter(book.orders().ended.iter().map(EndedOrder::imported));
+        let (old, version, mut other) = (ends(&book), book.version(), OrderBook::default());
+        import(&mut other, &[], &old, 20);
+        assert!(book.standing().len() == 0 && book.tests_puts());
+        assert_eq!((caught(&book).len(), caught(&other)), (1, caught(&book)));
+
+        let lift = OrderChange::LiftOrders(vec![old[0].id]);
+        book.change(&lift, at(21)).unwrap();
+        assert_eq!(book.change(&lift, at(22)), Err(Refused::NoSuchRule));
+        assert_ne!(book.version(), version);
+        assert_eq!([shows(&book, 4, 4), shows(&book, 5, 5)], [false, true], "it binds the same receipts");
+        import(&mut other, &[], &ends(&book), 23);
+        for book in [&mut book, &mut other] {
+            import(book, &[], &old, 24);
+            assert!(caught(book).is_empty() && !book.tests_puts());
+        }
+    }
+}
+
+#[test]
+fn a_rule_that_two_clusters_made_undoes_no_release_and_outlives_the_others_lift() {
+    let theirs = StandingOrder::foreign(SealOrder::new(docket(1), Extent::Forever, Timestamp(0), 7));
+    let mut book = OrderBook::default();
+    import(&mut book, std::slice::from_ref(&theirs), &[], 10);
+    let facts = caught(&book);
+    book.change(&place(1, Extent::Forever, 1), at(11)).unwrap();
+    assert_eq!((facts.len(), caught(&book)), (1, facts));
+    import(&mut book, &[], &[theirs.lifted()], 12);
+    assert_eq!(caught(&book).len(), 1);
 }
 
 #[test]

@@ -17,8 +17,7 @@ use crate::Call;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetOrders {
     pub standing: Edition,
-    /// `None` if the ended orders are not wanted.
-    pub ended: Option<Edition>,
+    pub ended: Edition,
 }
 
 impl Call for GetOrders {

@@ -62,25 +62,25 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
-    const FORMAT: u8 = 9;
+    const FORMAT: u8 = 10;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
         match format {
             1 => Ok(format1::tick(bytes)?),
-            2..=8 => Ok(postcard::from_bytes(bytes)?),
+            2..=9 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
 
     fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
-        match format {
-            1 => Ok(format1::state(bytes)?.without_legal_ranking()),
-            2..=5 => Ok(state::format5::state(bytes)?.without_legal_ranking()),
-            6 => Ok(postcard::from_bytes::<Self>(bytes)?.without_legal_ranking()),
-            7 | 8 => Ok(postcard::from_bytes(bytes)?),
-            _ => Err(FormatError::Unknown(format)),
-        }
-        .map(Self::with_earlier_readings)
+        let state: Self = match format {
+            1 => format1::state(bytes)?.without_legal_ranking(),
+            2..=5 => state::format5::state(bytes)?.without_legal_ranking(),
+            6 => postcard::from_bytes::<Self>(bytes)?.without_legal_ranking(),
+            7..=9 => postcard::from_bytes(bytes)?,
+            _ => return Err(FormatError::Unknown(format)),
+        };
+        Ok(if format < 9 { state.with_earlier_readings() } else { state }.of_earlier_release())
     }
 
     fn after_forced_recovery(group: GroupId, survivors: &BTreeSet<Address>, _: Timestamp) -> Option<Tick> {
@@ -254,8 +254,8 @@ impl Sequencer {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(|state| ChangedOrders {
-            standing: state.screen().standing_unless(known.standing),
-            ended: known.ended.and_then(|known| state.seal_orders().ended_unless(known)),
+            standing: state.seal_orders().standing_unless(known.standing),
+            ended: state.seal_orders().ended_unless(known.ended),
         }))
     }
 
@@ -263,7 +263,7 @@ impl Sequencer {
     pub async fn orders_of(&self, rule: RuleId) -> Result<Orders, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(|state| state.screen().orders_of(rule)))
+        Ok(self.group.read(|state| state.seal_orders().orders_of(rule)))
     }
 
     /// Reflects every order that has been acknowledged.

@@ -58,7 +58,6 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .route("/v1/holds", get(holds).post(place_hold))
         .route("/v1/holds/{id}", delete(release_hold))
         .route("/v1/open", post(open))
-        .route("/v1/seal-rules/confirm", post(confirm_rules))
         .route("/v1/status", get(status))
         .route("/v1/usage", get(usage))
         .route("/v1/nodes/{address}", delete(forget))
@@ -74,11 +73,11 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
     paths(
         open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
-        open, confirm_rules, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
+        open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
         fields::field_roles, fields::change_field_roles,
         lost_batches::lost_batches, lost_batches::give_up_batches,
-        seals::seal, seals::finish_sweeps, seals::begin_refill, seals::end_refill,
+        seals::seal, seals::finish_sweeps,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
         seals::doubts, seals::settle, seals::export_seals, seals::import_seals
     ),
@@ -329,17 +328,6 @@ async fn open(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Admin).await?;
     service.gateway.open(service.parse(body).await?).instrument(caller(&key)).await?;
     done(&json!({ "closed": null }))
-}
-
-/// After a forced recovery, says that the seal rules which stand are all meant to.
-#[utoipa::path(
-    post, path = "/v1/seal-rules/confirm", request_body = api::OpenRequest,
-    responses((status = 200, description = "The rules act again"))
-)]
-async fn confirm_rules(State(service): Shared, request: Request) -> Answer {
-    let (key, body) = service.body(request, Role::Admin).await?;
-    service.gateway.confirm_rules(service.parse(body).await?).instrument(caller(&key)).await?;
-    done(&json!({ "confirmed": true }))
 }
 
 /// The state of each index and node.

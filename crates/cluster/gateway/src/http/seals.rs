@@ -22,14 +22,12 @@ pub fn routes() -> Router<Arc<Service>> {
         .route("/v1/seal-rules", get(seal_rules).post(add_seal_rule))
         .route("/v1/seal-rules/{id}", delete(lift_seal_rule))
         .route("/v1/receipts/withhold", post(withhold))
-        .route("/v1/refill", post(begin_refill))
-        .route("/v1/refill/end", post(end_refill))
         .route("/v1/doubts", get(doubts))
         .route("/v1/doubts/settle", post(settle))
         .route("/v1/seals", get(export_seals).post(import_seals))
 }
 
-/// Seals what a filter matches. The seal is complete once the answer has no cursor.
+/// Makes a rule that withholds what a filter matches. It is in force once the answer has no cursor.
 #[utoipa::path(
     post, path = "/v1/seal-orders", request_body = api::SealOrderRequest,
     responses((status = 200, description = "The order is saved", body = api::SealOrderResponse))
@@ -42,7 +40,7 @@ async fn seal(State(service): Shared, request: Request) -> Answer {
     done(&seal.instrument(caller(&key)).await?)
 }
 
-/// Works for some seconds on the unfinished seals and rules, and says how many are left.
+/// Works for some seconds on the rules' unfinished sweeps, and says how many are left.
 #[utoipa::path(
     post, path = "/v1/seal-orders/sweep",
     responses((status = 200, description = "What is left", body = api::SweepProgress))
@@ -52,7 +50,7 @@ async fn finish_sweeps(State(service): Shared, request: Request) -> Answer {
     done(&service.gateway.finish_sweeps().instrument(caller(&key)).await?)
 }
 
-/// Makes a seal rule if it is new, and seals a page of the filings that already match.
+/// Makes a seal rule if it is new, and withholds a page of the filings that already match.
 #[utoipa::path(
     post, path = "/v1/seal-rules", request_body = api::SealRuleRequest,
     responses((status = 200, description = "The rule is in force", body = api::SealRuleResponse))
@@ -61,10 +59,8 @@ async fn add_seal_rule(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Write(Index::Keyword)).await?;
     let rule: api::SealRuleRequest = service.parse(body).await?;
     let landing = api::Landing { session: rule.session, land_within: rule.land_within };
-    let is_admin = key.has_any(&[Role::Admin]);
-    let add = service
-        .gateway
-        .within(Index::Keyword, landing, async |gateway| gateway.add_seal_rule_as(rule, is_admin).await);
+    let add =
+        service.gateway.within(Index::Keyword, landing, async |gateway| gateway.add_seal_rule(rule).await);
     done(&add.instrument(caller(&key)).await?)
 }
 
@@ -77,10 +73,10 @@ async fn seal_rules(State(service): Shared, request: Request) -> Answer {
     service.answer(to_json(&service.gateway.seal_rules().await?))
 }
 
-/// Lifts a seal rule. What it has sealed stays sealed.
+/// Lifts a seal rule. What it has withheld stays withheld.
 #[utoipa::path(
     delete, path = "/v1/seal-rules/{id}", params(("id" = String, Path), api::Landing),
-    responses((status = 200, description = "The rule that was lifted", body = api::SealRule))
+    responses((status = 200, description = "The rule that was lifted", body = api::Lifted))
 )]
 async fn lift_seal_rule(
     State(service): Shared,
@@ -106,23 +102,6 @@ async fn withhold(State(service): Shared, request: Request) -> Answer {
     let withhold =
         service.gateway.within(Index::Keyword, landing, async |gateway| gateway.withhold(seal).await);
     withhold.instrument(caller(&key)).await?;
-    done(&json!({}))
-}
-
-/// Says that writers will deliver history again. Until that ends, a put that a seal may have covered is withheld.
-#[utoipa::path(post, path = "/v1/refill", responses((status = 200, description = "It has begun", body = api::Refill)))]
-async fn begin_refill(State(service): Shared, request: Request) -> Answer {
-    let key = service.allow(&request, &[Role::Admin])?;
-    done(&service.gateway.begin_refill().instrument(caller(&key)).await?)
-}
-
-/// Says that the writers have delivered all their history.
-#[utoipa::path(
-    post, path = "/v1/refill/end", request_body = api::Refill, responses((status = 200, description = "It has ended"))
-)]
-async fn end_refill(State(service): Shared, request: Request) -> Answer {
-    let (key, body) = service.body(request, Role::Admin).await?;
-    service.gateway.end_refill(service.parse(body).await?).instrument(caller(&key)).await?;
     done(&json!({}))
 }
 
@@ -153,7 +132,7 @@ async fn import_seals(State(service): Shared, request: Request) -> Answer {
     done(&json!({ "saved": saved }))
 }
 
-/// Lists the filings that are withheld because they may be sealed.
+/// Lists the filings that are withheld.
 #[utoipa::path(
     get, path = "/v1/doubts", params(api::DoubtQuery),
     responses((status = 200, description = "One page", body = api::DoubtPage))
@@ -163,7 +142,7 @@ async fn doubts(State(service): Shared, Query(query): Query<api::DoubtQuery>, re
     done(&service.gateway.doubts(query).await?)
 }
 
-/// Says that listed filings are public, or that they are sealed.
+/// Releases listed filings, or seals them.
 #[utoipa::path(
     post, path = "/v1/doubts/settle", request_body = api::SettleRequest,
     responses((status = 200, description = "Settled, but for those in `changed`", body = api::SettleResponse))

@@ -10,7 +10,7 @@ const GETS_WITH_OPTIONS: &[&str] =
     &["/v1/documents/{*id}", "/v1/doubts", "/v1/indexes/{index}/missing", "/v1/seals"];
 const DELETES_WITH_OPTIONS: &[&str] =
     &["/v1/indexes/{index}/waiver", "/v1/indexes/{index}/writers/{*name}", "/v1/seal-rules/{id}"];
-const POSTS_WITHOUT_BODY: &[&str] = &["/v1/nodes/{address}/drain", "/v1/refill", "/v1/seal-orders/sweep"];
+const POSTS_WITHOUT_BODY: &[&str] = &["/v1/nodes/{address}/drain", "/v1/seal-orders/sweep"];
 /// Room enough to name the option that is refused.
 const MAX_UNREAD_BYTES: usize = 4 << 10;
 

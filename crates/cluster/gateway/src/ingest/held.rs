@@ -1,12 +1,18 @@
-//! Asks the shards what an index holds under the revisions of a batch's puts.
+//! Asks the shards what an index holds under the revisions of a batch's puts, and what hides their filings.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, DocKey, Index, PutStamp, PutVersion, Veil, record::Put};
-use tidemark_wire::shard::{ExportPuts, Standing};
+use tidemark_core::{Commit, DocKey, Index, PutStamp, record::Put};
+use tidemark_wire::{
+    log::Findings,
+    shard::{ExportPuts, Standing},
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -30,16 +36,29 @@ pub enum Held {
     /// Its vectors but for rounding, as when a writer runs its model again for a retry.
     NearlySame,
     Other,
-    /// A veil stands for a later put of its revision, which need not be stored.
-    Veil,
     /// A row of its revision that another index has deleted. It can't be compared, but still counts in this one's statistics.
     Sealed,
 }
 
+/// What one attempt to save a batch must know.
+pub struct Question<'a> {
+    /// To be compared with what is held. They are of different documents.
+    pub puts: Vec<&'a Put>,
+    pub is_stamped: bool,
+    /// The look is at this commit, or a later one.
+    pub least: Commit,
+    /// The documents whose standings are wanted.
+    pub seals_of: BTreeSet<DocKey>,
+}
+
+/// Both maps lack the documents whose shards did not answer.
+#[derive(Default)]
 pub struct Found {
     pub at: Commit,
-    /// It lacks the documents whose shards did not answer.
     pub held: BTreeMap<DocKey, Held>,
+    pub standings: BTreeMap<DocKey, Standing>,
+    /// A rival in `held` may have been replaced by an acknowledged put, which the shards have yet to apply.
+    pub may_be_outdated: bool,
 }
 
 /// What one index's earlier batches have learnt. It only spares the next ones a wasted attempt.
@@ -55,41 +74,50 @@ impl LookUps {
         *self.forgotten_through.lock()
     }
 
-    pub fn note_forgotten(&self, through: Commit) {
-        *self.forgotten_through.lock() = through;
+    pub fn note(&self, findings: &Findings) {
+        if findings.through > Commit::ZERO {
+            *self.forgotten_through.lock() = findings.forgotten_through;
+        }
     }
 }
 
-/// Looks at the commit `least`, or a later one. The puts are of different documents.
-pub async fn look_up(
-    services: &Services,
-    index: Index,
-    puts: Vec<&Put>,
-    is_stamped: bool,
-    least: Commit,
-) -> Option<Found> {
-    let (at, standings) = standings_with_patience(services, index, &puts, least).await?;
-    let lifts = services.lifts_for(index, &standings, |(put, _)| (put.key, put.stamp)).await.ok()?;
-    let (mut held, mut to_compare, mut behind_veils) = (BTreeMap::new(), Vec::new(), Vec::new());
-    for (put, now) in standings {
-        let stamp = if is_stamped { lifts.stamp(put.key, put.stamp) } else { PutStamp::ZERO };
-        let is_behind_veil = |stamp| {
-            let hides = |veil: &Veil| {
-                (PutVersion { stamp, ..put.version() }) < veil.covers_below()
-                    && veil.version < PutVersion::whole(put.revision)
-            };
-            index == Index::Keyword && now.veils.iter().any(hides)
-        };
-        if now.sealed >= put.revision && now.held[index] == Some(put.revision) {
-            held.insert(put.key, Held::Sealed);
-        } else if now.sealed >= put.revision || now.held[index] > Some(put.revision) {
+/// It asks nothing for an empty question.
+pub async fn look_up(services: &Services, index: Index, question: Question<'_>) -> Found {
+    let mut found = look_once(services, index, &question).await.unwrap_or_default();
+    // A rival may have given way since to an acknowledged correction, of which this put is a copy.
+    let has_rival = |put: &&Put| matches!(found.held.get(&put.key), Some(Held::Other | Held::NearlySame));
+    let (puts, least) =
+        (Vec::from_iter(question.puts.into_iter().filter(has_rival)), services.views.barriers.saved()[index]);
+    if !question.is_stamped && found.at < least {
+        let (rivalled, again) =
+            (puts.len(), Question { puts, is_stamped: false, least, seals_of: BTreeSet::new() });
+        let held = look_once(services, index, &again).await.unwrap_or_default().held;
+        found.may_be_outdated = held.len() < rivalled;
+        found.held.extend(held);
+    }
+    found
+}
+
+async fn look_once(services: &Services, index: Index, question: &Question<'_>) -> Option<Found> {
+    let Question { puts, is_stamped, least, seals_of } = question;
+    let keys = BTreeSet::from_iter(puts.iter().map(|put| put.key).chain(seals_of.iter().copied()));
+    if keys.is_empty() {
+        return None;
+    }
+    let (at, standings) = standings_with_patience(services, index, &keys, *least).await?;
+    let answered = Vec::from_iter(puts.iter().filter_map(|put| Some((*put, standings.get(&put.key)?))));
+    let lifts = services.lifts_for(index, &answered, |(put, _)| (put.key, put.stamp)).await.ok()?;
+    let (mut held, mut to_compare) = (BTreeMap::new(), Vec::new());
+    for (put, now) in answered {
+        let stamp = if *is_stamped { lifts.stamp(put.key, put.stamp) } else { PutStamp::ZERO };
+        if now.held[index] != Some(put.revision) {
             held.insert(put.key, Held::Nothing);
-        } else if now.held[index] == Some(put.revision) && now.stamps[index] >= stamp {
-            to_compare.push(put);
-            behind_veils.extend(is_behind_veil(now.stamps[index]).then_some((put.key, Held::Same)));
-            behind_veils.extend((is_stamped && is_behind_veil(stamp)).then_some((put.key, Held::Other)));
+        } else if now.sealed >= put.revision {
+            held.insert(put.key, Held::Sealed);
+        } else if now.stamps[index] < stamp {
+            held.insert(put.key, Held::Nothing);
         } else {
-            held.insert(put.key, if is_behind_veil(stamp) { Held::Veil } else { Held::Nothing });
+            to_compare.push(put);
         }
     }
     if !to_compare.is_empty() {
@@ -99,35 +127,29 @@ pub async fn look_up(
         let attempt = |pin| async move { compare(services, &pin, index, to_compare.clone()).await };
         held.extend(services.views.pinned(&wanted, attempt).await.unwrap_or_default());
     }
-    // A copy of the held row has lost too, if a later put has left only its veil.
-    for (key, likeness) in behind_veils {
-        if let Some(found) = held.get_mut(&key).filter(|found| **found == likeness) {
-            *found = Held::Veil;
-        }
-    }
-    Some(Found { at, held })
+    Some(Found { at, held, standings, may_be_outdated: false })
 }
 
-type Standings<'a> = (Commit, Vec<(&'a Put, Standing)>);
+type Standings = (Commit, BTreeMap<DocKey, Standing>);
 
-async fn standings_with_patience<'a>(
+async fn standings_with_patience(
     services: &Services,
     index: Index,
-    puts: &[&'a Put],
+    keys: &BTreeSet<DocKey>,
     least: Commit,
-) -> Option<Standings<'a>> {
+) -> Option<Standings> {
     let (gave_up, began) = (&services.ingest.look_ups[index].gave_up, Instant::now());
     let applied = || services.views.waves.latest().survey.watermark[index];
     let mut is_outage = gave_up.lock().is_some_and(|last| last.elapsed() < LONGEST_WAIT);
     loop {
         let wave = services.views.waves.latest();
-        let is_live = |put: &&Put| wave.survey.is_live(put.key.partition(wave.survey.partitions()).into());
-        let asked = Vec::from_iter(puts.iter().copied().filter(|put| !is_outage || is_live(put)));
+        let is_live = |key: &DocKey| wave.survey.is_live(key.partition(wave.survey.partitions()).into());
+        let asked = Vec::from_iter(keys.iter().copied().filter(|key| !is_outage || is_live(key)));
         let wanted = Wanted::for_write(if is_outage { SHORT_PATIENCE } else { PATIENCE });
         let found = standings(services, index, &asked, least, wanted).await;
         let is_at_work = wave.survey.watermark[index] < applied() && asked.iter().all(is_live);
         match found {
-            Ok(found) if asked.len() == puts.len() => {
+            Ok(found) if asked.len() == keys.len() => {
                 gave_up.lock().take_if(|_| wave.survey.complete);
                 return Some(found);
             }
@@ -141,18 +163,18 @@ async fn standings_with_patience<'a>(
     }
 }
 
-async fn standings<'a>(
+async fn standings(
     services: &Services,
     index: Index,
-    puts: &[&'a Put],
+    keys: &[DocKey],
     least: Commit,
     mut wanted: Wanted,
-) -> Result<Standings<'a>, ApiError> {
+) -> Result<Standings, ApiError> {
     wanted.session[index] = least;
     let attempts = services.views.pinned(&wanted, |pin| async move {
         let view = pin.view().await?;
-        let standings = pin.standings(view, puts.iter().map(|put| put.key)).await?;
-        Ok((view.at[index], puts.iter().copied().zip(standings).collect()))
+        let standings = pin.standings(view, keys.iter().copied()).await?;
+        Ok((view.at[index], keys.iter().copied().zip(standings).collect()))
     });
     attempts.await
 }

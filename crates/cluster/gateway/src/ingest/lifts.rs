@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_api::ApiError;
-use tidemark_core::{DocKey, Index, Lifts, Partition, Partitioning, PutStamp, PutVersion, record::Put};
+use tidemark_core::{DocKey, Index, Lifts, Partition, Partitioning, PutStamp, record::Put};
 use tokio::time::Instant;
 
 use super::SUBMIT_TIMEOUT;
@@ -20,10 +20,6 @@ impl PartitionLifts {
     /// The stamp as the document's partition stores it. The log has stepped over a lifted stamp, so none is lifted twice.
     pub fn stamp(&self, key: DocKey, stamp: PutStamp) -> PutStamp {
         self.lifts.get(&self.partitioning.of_key(key)).map_or(stamp, |lifts| lifts.apply(stamp))
-    }
-
-    pub fn version(&self, put: &Put) -> PutVersion {
-        PutVersion { revision: put.revision, stamp: self.stamp(put.key, put.stamp) }
     }
 }
 
@@ -42,7 +38,9 @@ impl Services {
     ) -> Result<PartitionLifts, ApiError> {
         let partitioning = self.map.borrow().serving();
         let mut lifts = BTreeMap::new();
-        if self.views.barriers.seen().is_some_and(|seen| seen.terms.resumptions(index).is_empty()) {
+        if items.is_empty()
+            || self.views.barriers.seen().is_some_and(|seen| seen.terms.resumptions(index).is_empty())
+        {
             return Ok(PartitionLifts { partitioning, lifts });
         }
         // The look-up's own barrier may be from before the lift's step.

@@ -1,7 +1,8 @@
-//! The write path: check, encode, stamp and queue. [`crate::seals`] screens keyword puts before they are queued.
+//! The write path: check, encode, stamp, and save [on condition](conditional).
 
 mod backlog;
 mod batch;
+mod conditional;
 mod fields;
 mod held;
 mod lifts;
@@ -12,9 +13,8 @@ mod save;
 mod stamping;
 
 pub use batch::{Batch, Prepared};
+pub use conditional::{ConditionalWrite, Saved};
 pub use held::{Held, compare};
-pub use lifts::PartitionLifts;
-pub use precedence::Precedence;
 pub use prepare::Target;
 pub use queue::{SUBMIT_TIMEOUT, Unsaved};
 pub use save::Ingest;

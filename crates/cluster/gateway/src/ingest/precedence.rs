@@ -1,10 +1,10 @@
-//! Decides how a batch's puts stand to other puts of their revisions, before it is saved.
+//! Decides how a batch's puts stand to other puts of their revisions, before it is saved. Nothing here does any I/O.
 //!
 //! | The index has the revision with | No `stamp` | A higher stamp | An equal or lower one |
 //! | --- | --- | --- | --- |
 //! | Nothing, or the same content | Saved | Saved | Saved |
 //! | Other content | The batch is refused | Saved | Reported |
-//! | Nearly the same vectors, or only a veil | Saved with stamp 0, and reported | Saved | Reported |
+//! | Nearly the same vectors | Saved with stamp 0, and reported | Saved | Reported |
 //! | A row that another index has deleted | Saved with stamp 0 | Saved | Saved |
 //!
 //! A copy of the held content takes its own stamp, since it may be meant to cancel an edit that is still on its way. If it was only
@@ -20,14 +20,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, DocKey, FilingFact, Index, PutStamp, Settled, record::Put, unstored};
+use tidemark_core::{Commit, DocKey, Index, PutStamp, record::Put};
 use tidemark_wire::log::{Findings, PutCheck, PutMark};
 
 use super::{
-    held::{Held, look_up},
-    stamping::{Stamp, apply_stamp},
+    held::{Found, Held, Question},
+    stamping::Stamp,
 };
-use crate::services::Services;
+use crate::error::unavailable;
 
 /// What is known of a put that may change nothing.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,37 +45,16 @@ pub struct Precedence {
     /// Each document's last put of its highest revision, with its place among the batch's ops.
     contenders: Vec<(Put, usize)>,
     fates: BTreeMap<DocKey, Fate>,
-    /// For the texts that the batch itself replaces, which never reach the index.
-    unstored: BTreeSet<Settled>,
     known_through: Commit,
 }
 
 impl Precedence {
-    /// Stamps the puts, whose places among the ops are `places`.
-    pub async fn begin(
-        services: &Services,
-        index: Index,
-        stamp: Stamp,
-        puts: &mut Vec<Put>,
-        places: &[usize],
-    ) -> Result<Self, ApiError> {
-        let (mut contenders, drafts) = apply_stamp(puts, stamp.value);
-        // These have no digests, or a writer that never raises its revisions would add notes without end.
-        let texts = drafts.iter().filter(|_| index == Index::Keyword);
-        let unstored = texts.map(|put| unstored::note(put.key, put.revision, None)).collect();
-        contenders.iter_mut().for_each(|(_, place)| *place = places[*place]);
+    pub fn new(index: Index, stamp: Stamp, mut contenders: Vec<(Put, usize)>) -> Self {
         // Such a batch has asked to lose to any put of its own revision.
         if stamp.value == PutStamp::ZERO {
             contenders.clear();
         }
-        let known_through = stamp.beats_through;
-        let mut this = Self { index, stamp, contenders, fates: BTreeMap::new(), unstored, known_through };
-        let forgotten_through = services.ingest.look_ups[index].forgotten_through();
-        if !this.contenders.is_empty() && known_through < forgotten_through {
-            let expected = Findings { forgotten_through, through: forgotten_through, ..Findings::default() };
-            this.allow_for(services, expected, puts).await?;
-        }
-        Ok(this)
+        Self { index, stamp, contenders, fates: BTreeMap::new(), known_through: stamp.beats_through }
     }
 
     /// What the leader must check.
@@ -89,67 +68,59 @@ impl Precedence {
         Some(PutCheck { known_through, is_stamped, puts: open.collect() }).filter(|it| !it.puts.is_empty())
     }
 
-    /// Takes in what the leader has found, asks the shards if that is not enough, and stamps the puts anew.
-    pub async fn allow_for(
-        &mut self,
-        services: &Services,
-        findings: Findings,
-        puts: &mut [Put],
-    ) -> Result<(), ApiError> {
+    fn has_gap(&self, findings: &Findings) -> bool {
+        self.known_through < findings.forgotten_through
+    }
+
+    /// What the shards must be asked, after what the leader has found.
+    pub fn question(&self, findings: &Findings) -> Question<'_> {
         let Findings { suspects, forgotten_through, through } = findings;
-        if through > Commit::ZERO {
-            services.ingest.look_ups[self.index].note_forgotten(forgotten_through);
-        }
-        let has_gap = self.known_through < forgotten_through;
-        let mut held = BTreeMap::new();
-        self.known_through = self.known_through.max(through);
-        if has_gap || !suspects.is_empty() {
-            let asked = self.open().filter(|put| has_gap || suspects.contains(&put.key));
-            let least = if suspects.is_empty() { forgotten_through } else { through };
-            if let Some(found) =
-                look_up(services, self.index, asked.collect(), self.stamp.is_writers, least).await
-            {
-                held = found.held;
-                if has_gap && held.len() == self.open().count() {
-                    self.known_through = self.known_through.max(found.at);
-                }
-                // A rival may have given way since to an acknowledged correction, of which this put is a copy.
-                let newest = services.views.barriers.saved()[self.index];
-                let has_rival = |put: &&Put| {
-                    !matches!(held.get(&put.key), None | Some(Held::Nothing | Held::Same | Held::Sealed))
-                };
-                let rivalled = Vec::from_iter(self.open().filter(has_rival));
-                if !self.stamp.is_writers && found.at < newest && !rivalled.is_empty() {
-                    let again = look_up(services, self.index, rivalled, false, newest).await;
-                    held.extend(again.into_iter().flat_map(|found| found.held));
-                }
-            }
+        let puts =
+            Vec::from_iter(self.open().filter(|put| self.has_gap(findings) || suspects.contains(&put.key)));
+        let least = if puts.is_empty() {
+            Commit::ZERO
+        } else if suspects.is_empty() {
+            *forgotten_through
+        } else {
+            *through
+        };
+        Question { puts, is_stamped: self.stamp.is_writers, least, seals_of: BTreeSet::new() }
+    }
+
+    /// Takes in the leader's findings, and the shards' answer to the [question](Self::question) about them.
+    pub fn decide(&mut self, findings: &Findings, found: &Found) -> Result<(), ApiError> {
+        let has_gap = self.has_gap(findings);
+        self.known_through = self.known_through.max(findings.through);
+        if has_gap && found.held.len() == self.open().count() {
+            self.known_through = self.known_through.max(found.at);
         }
         for (put, place) in &self.contenders {
-            let fate = match held.get(&put.key) {
+            let fate = match found.held.get(&put.key) {
                 _ if self.is_decided(put.key) => continue,
                 Some(Held::Sealed) => Fate::Sealed,
+                Some(Held::Other) if !self.stamp.is_writers && found.may_be_outdated => {
+                    return Err(self.lags());
+                }
                 Some(Held::Other) if !self.stamp.is_writers => return Err(self.needs_stamp(put, *place)),
-                Some(Held::Other | Held::NearlySame | Held::Veil) => Fate::Lost,
+                Some(Held::Other | Held::NearlySame) => Fate::Lost,
                 Some(Held::Same) => {
                     self.fates.remove(&put.key);
                     continue;
                 }
-                None if suspects.contains(&put.key) => Fate::Lost,
+                None if findings.suspects.contains(&put.key) => Fate::Lost,
                 None if has_gap => Fate::Unchecked,
                 _ => continue,
             };
             self.fates.insert(put.key, fate);
         }
-        for put in puts.iter_mut().filter(|put| put.stamp != PutStamp::ZERO) {
-            put.stamp = self.stamp_of(put.key);
-        }
         Ok(())
     }
 
-    /// What must be saved with the batch, so that none of its lost texts can later pass a veil.
-    pub fn notes(&self) -> Vec<FilingFact> {
-        self.unstored.iter().copied().map(Into::into).collect()
+    /// Gives the puts the stamps that their fates call for.
+    pub fn stamp(&self, puts: &mut [Put]) {
+        for put in puts.iter_mut().filter(|put| put.stamp != PutStamp::ZERO) {
+            put.stamp = self.stamp_of(put.key);
+        }
     }
 
     /// The documents whose puts are known to lose to other content of their revisions.
@@ -179,6 +150,14 @@ impl Precedence {
         } else {
             self.stamp.value
         }
+    }
+
+    fn lags(&self) -> ApiError {
+        unavailable(format!(
+            "the {} index lags too far to tell whether it holds other content under this batch's revisions. Nothing was \
+             saved; send the batch again",
+            self.index
+        ))
     }
 
     fn needs_stamp(&self, put: &Put, place: usize) -> ApiError {

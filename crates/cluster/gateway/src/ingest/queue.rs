@@ -130,7 +130,7 @@ impl Queues {
 
     /// Returns once the submission is saved.
     pub async fn submit(&self, submission: Submission) -> Result<CommitStamp, Unsaved> {
-        // The deletes that rules make may be rejected, which must not hold up the others.
+        // What was tested against the rules may be rejected, which must not hold up the deletes.
         let is_plain = submission.puts.is_empty() && submission.screened.is_none();
         let queue = match submission.times_turned_away {
             0 if is_plain => &self.deletes,
@@ -141,7 +141,7 @@ impl Queues {
         let bytes = REQUEST_BYTES
             + puts.sum::<usize>()
             + size_of_val(&submission.deletes[..])
-            + size_of_val(&submission.veils[..]);
+            + size_of_val(&submission.facts[..]);
         let room = queue.room.clone().try_acquire_many_owned(bytes.min(QUEUE_BYTES) as u32);
         let room = room.map_err(|_| {
             Unsaved::Refused(overloaded("writes arrive faster than the log saves them; nothing was saved"))

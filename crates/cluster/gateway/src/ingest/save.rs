@@ -22,7 +22,7 @@ use crate::{
     audit::{Audit, DeleteList},
     error::{disks_full, unavailable},
     metrics::Metrics,
-    seals::SweepTargets,
+    seals::Sweeps,
     view::Views,
 };
 
@@ -36,7 +36,7 @@ pub struct Ingest {
     views: Arc<Views>,
     pub stamper: Stamper,
     pub look_ups: PerIndex<LookUps>,
-    pub sweep_targets: SweepTargets,
+    pub sweeps: Sweeps,
     queues: PerIndex<Queues>,
     backlog: Backlog,
     /// Batches enter the backlog in turn, or small ones would never leave room for a large one.
@@ -61,7 +61,7 @@ impl Ingest {
             views,
             stamper,
             look_ups: PerIndex::default(),
-            sweep_targets: SweepTargets::default(),
+            sweeps: Sweeps::default(),
             queues,
             backlog: Backlog::default(),
             backlog_line: Mutex::default(),
@@ -114,7 +114,7 @@ impl Ingest {
         }
     }
 
-    /// Writes the deletes and veils of a save to the audit log.
+    /// Writes the deletes and facts of a save to the audit log.
     pub async fn audited(
         &self,
         index: Index,

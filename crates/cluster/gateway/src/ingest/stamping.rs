@@ -30,30 +30,28 @@ pub struct Stamper {
 }
 
 /// Gives a batch's stamp to each document's last put of its highest revision. Its puts of lower revisions keep stamp 0.
-/// Returns the stamped ones, each with the place that it had, and the dropped ones that differ from their successors.
+/// Returns the stamped ones, each with the place that it had.
 ///
 /// A put that the batch replaces under the same revision is dropped. With stamp 0 it would pass for `only_if_newer`, and a late
 /// copy of the batch would store it once an erasure had removed its successor.
-pub fn apply_stamp(puts: &mut Vec<Put>, stamp: PutStamp) -> (Vec<(Put, usize)>, Vec<Put>) {
+pub fn apply_stamp(puts: &mut Vec<Put>, stamp: PutStamp) -> Vec<(Put, usize)> {
     let rank = |(place, put): (usize, &Put)| (u128::from_le_bytes(put.key.0), put.revision, place);
     let mut ranks = Vec::from_iter(puts.iter().enumerate().map(rank));
     ranks.sort_unstable();
     let mut is_kept = vec![true; puts.len()];
-    let (mut stamped, mut drafts) = (Vec::new(), Vec::new());
+    let mut stamped = Vec::new();
     for document in ranks.chunk_by(|one, other| one.0 == other.0) {
         let (.., winner) = document[document.len() - 1];
         puts[winner].stamp = stamp;
         stamped.push((puts[winner].clone(), winner));
         for pair in document.windows(2).filter(|pair| pair[0].1 == pair[1].1) {
             is_kept[pair[0].2] = false;
-            let (draft, next) = (&puts[pair[0].2], &puts[pair[1].2]);
-            drafts.extend((draft.content != next.content).then(|| draft.clone()));
         }
     }
     let mut is_kept = is_kept.into_iter();
     puts.retain(|_| is_kept.next() == Some(true));
     stamped.sort_unstable_by_key(|(_, place)| *place);
-    (stamped, drafts)
+    stamped
 }
 
 impl Stamper {

@@ -20,7 +20,6 @@ use crate::{
     error::{from_log, unavailable},
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
-    seals::RULES_IN_DOUBT,
     services::Services,
     view::{READ_TIMEOUT, Views},
 };
@@ -63,22 +62,6 @@ impl Views {
 }
 
 impl Gateway {
-    /// Says that the seal rules which stand are all meant to.
-    pub async fn confirm_rules(&self, OpenRequest { since }: OpenRequest) -> Result<(), ApiError> {
-        let audit = Audit::begin("confirm the seal rules", format!("closed since {since}"));
-        let Services { log, views, .. } = self.services()?;
-        let confirm = async {
-            log.confirm_rules(since, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
-            match views.pass_within(READ_TIMEOUT).await?.terms.rules_in_doubt {
-                Some(later) => Err(ApiError::invalid(format!(
-                    "a recovery was forced later, at {later}; check the rules again"
-                ))),
-                None => Ok(()),
-            }
-        };
-        audit.around(confirm, |()| "done".into()).await
-    }
-
     pub async fn open(&self, OpenRequest { since }: OpenRequest) -> Result<(), ApiError> {
         let audit = Audit::begin("open the cluster", format!("closed since {since}"));
         let Services { log, views, .. } = self.services()?;
@@ -86,11 +69,9 @@ impl Gateway {
             let seen = views.pass_within(READ_TIMEOUT).await?;
             match seen.terms.closure {
                 None => Ok("it was open"),
-                Some(_) if seen.terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
                 Some(Closure::SealsMayBeLost(closed)) if closed <= since => {
                     let down = wait_for_handovers(self.services()?).await?;
-                    // A rule's sweep waits until the rule is confirmed, which may have been a moment ago.
                     if self.finish_sweeps().await?.unswept > 0 {
                         return Err(unavailable("seals by filter are still being swept; try again"));
                     }
@@ -114,7 +95,7 @@ impl Gateway {
     }
 }
 
-/// Fails unless every running shard says that it has given back what only it holds, which may be deletes and veils.
+/// Fails unless every running shard says that it has given back what only it holds, which may be deletes and doubts.
 /// Returns the shards that were not asked, since they are down.
 async fn wait_for_handovers(Services { rpc, map, keeper, .. }: &Services) -> Result<Vec<Address>, ApiError> {
     let began = Instant::now();

@@ -66,7 +66,7 @@ async fn announce(log: &LogClient, notice: WaiverNotice) -> Result<(), ApiError>
             if index == Index::Keyword {
                 // The sequencer can't see that this batch has no puts to screen.
                 submission.screened =
-                    Some(log.seal_orders(deadline).await.map_err(LogError::NotSaved)?.standing.version);
+                    Some(log.seal_orders(deadline).await.map_err(LogError::NotSaved)?.version());
             }
             match log.submit(index, submission, deadline).await {
                 Err(LogError::Rejected(Rejection::RulesChanged)) => {}

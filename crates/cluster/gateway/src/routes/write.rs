@@ -1,30 +1,26 @@
 //! Writing a batch, and removing a writer.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, Withheld, WriteRequest, WriteResponse};
 use tidemark_core::{CommitStamp, Commits, DocKey, Index, PutStamp, record::Put};
-use tidemark_log::{LogError, Submission};
+use tidemark_log::LogError;
 use tidemark_wire::log::Rejection;
 use tokio::time::Instant;
 
 use super::landing;
 use crate::{
-    audit::{Audit, DeleteList},
+    audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Held, Precedence, Prepared, SUBMIT_TIMEOUT, Stamp, Target, Unsaved, compare},
-    seals::Screened,
+    ingest::{Batch, ConditionalWrite, Held, Prepared, SUBMIT_TIMEOUT, Saved, Stamp, Target, compare},
     services::Services,
     view::{Views, Wanted, session_after},
 };
 
 /// Several times the usual lag bound, yet within the time for which the commit stays readable.
 const SEARCHABLE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A batch is turned away up to three times for neighbours, and once for each other put or new leader that comes while it looks for the last.
-const MOST_ATTEMPTS: usize = 10;
 
 /// The answer has the numbers that clients see, as `session` does.
 fn saved(views: &Views, index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
@@ -80,43 +76,41 @@ impl Gateway {
             true => Stamp::default(),
             false => ingest.stamper.stamp(index, named).await?,
         };
-        let mut precedence =
-            Precedence::begin(services, index, put_stamp, &mut submission.puts, &places).await?;
-
-        let counts = (submission.puts.len(), submission.deletes.len());
-        let mut batch = Arc::new(submission);
-        let outcome = save_in_order(services, index, &mut batch, &mut precedence, deletes).await;
-        let (stamp, Screened { dropped, hidden, mut withheld }) =
-            outcome.map_err(|error| landing::with_session_advice(landing, error))?;
+        let deleted = submission.deletes.len();
+        let is_looked_up_later = wait == Wait::Searchable;
+        let write = ConditionalWrite {
+            index,
+            batch: submission,
+            places: &places,
+            stamp: put_stamp,
+            deletes,
+            is_looked_up_later,
+        };
+        let Saved { stamp, puts, mut lost, sealed, mut unchecked, mut withheld } =
+            write.save(services).await.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit);
-        self.counters().count_saved(index, counts);
-        let dropped = BTreeSet::from_iter(dropped.iter().map(|id| DocKey::of(id)));
-        let (mut lost, mut unchecked) = (&precedence.lost() | &hidden, precedence.unchecked());
-        let mut not_held = &lost | &dropped;
+        self.counters().count_saved(index, (puts.len(), deleted));
+        let mut not_held = &lost | &sealed;
         if wait == Wait::Searchable {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
-            let (outranked, doubted);
-            (not_held, outranked, doubted) =
-                superseded(services, index, stamp, &batch.puts, put_stamp).await.map_err(|error| {
+            let outranked;
+            (not_held, outranked, withheld) =
+                superseded(services, index, stamp, &puts, put_stamp).await.map_err(|error| {
                     unavailable(format!(
                         "the batch is saved in {index} commit {}, but {}",
                         views.numbering().outer(index, stamp.commit),
                         error.message
                     ))
                 })?;
-            // A doubt may have landed since the batch was screened.
-            let known = BTreeSet::from_iter(withheld.iter().map(|it| it.id.clone()));
-            withheld.extend(doubted.into_iter().filter(|it| !known.contains(&it.id)));
             lost.append(&mut unchecked);
             lost.retain(|key| !outranked.contains(key));
         }
-        lost.retain(|key| not_held.contains(key) && !dropped.contains(key));
+        lost.retain(|key| not_held.contains(key) && !sealed.contains(key));
         Ok(WriteResponse {
-            superseded: Some(ids(&batch.puts, not_held))
-                .filter(|ids| wait == Wait::Searchable || !ids.is_empty()),
-            lost: ids(&batch.puts, lost),
+            superseded: Some(ids(&puts, not_held)).filter(|ids| wait == Wait::Searchable || !ids.is_empty()),
+            lost: ids(&puts, lost),
             withheld,
-            unchecked: ids(&batch.puts, unchecked),
+            unchecked: ids(&puts, unchecked),
             ..saved(views, index, stamp, landing.session.unwrap_or_default().0)
         })
     }
@@ -141,42 +135,12 @@ impl Gateway {
     }
 }
 
-async fn save_in_order(
-    services: &Services,
-    index: Index,
-    batch: &mut Arc<Submission>,
-    precedence: &mut Precedence,
-    deletes: DeleteList,
-) -> Result<(CommitStamp, Screened), ApiError> {
-    for attempt in 1.. {
-        let Submission { checks, facts, .. } = Arc::make_mut(batch);
-        (*checks, *facts) = (Vec::from_iter(precedence.check()), precedence.notes());
-        let outcome = if index == Index::Keyword && !batch.puts.is_empty() {
-            services.save_screened(batch, &deletes).await
-        } else {
-            services
-                .ingest
-                .save(index, Submission::clone(batch), deletes.clone())
-                .await
-                .map(|it| (it, Screened::default()))
-        };
-        let findings = match outcome {
-            Err(Unsaved::TurnedAway(findings)) if attempt < MOST_ATTEMPTS => findings,
-            outcome => return Ok(outcome?),
-        };
-        let Submission { puts, times_turned_away, .. } = Arc::make_mut(batch);
-        *times_turned_away = attempt;
-        precedence.allow_for(services, findings, puts).await?;
-    }
-    unreachable!("the last attempt returns")
-}
-
 fn ids(puts: &[Put], mut keys: BTreeSet<DocKey>) -> Vec<String> {
     puts.iter().filter(|put| keys.remove(&put.key)).map(|put| put.id.clone()).collect()
 }
 
 /// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.
-/// The second list has the documents whose last puts a higher revision or a delete accounts for, and the third the texts in doubt.
+/// The second list has the documents whose last puts a higher revision or a delete accounts for, and the third the withheld texts.
 async fn superseded(
     services: &Services,
     index: Index,
@@ -203,14 +167,14 @@ async fn superseded(
             if now.sealed < put.revision && now.held[index] <= Some(put.revision) {
                 outranked.remove(&put.key);
             }
-            let is_sealed = now.sealed >= put.revision || (index == Index::Keyword && now.is_veiled);
+            let is_sealed = now.sealed >= put.revision;
+            let doubt = now.doubt_over(put.revision).filter(|_| index == Index::Keyword && !is_sealed);
+            doubted.extend(doubt.map(|it| Withheld::new(put.id.clone(), put.revision, it)));
             let is_corrected = put_stamp.is_writers && now.stamps[index] > lifts.stamp(put.key, put.stamp);
             if now.held[index] != Some(put.revision) || is_sealed || is_corrected {
                 lost.insert(put.key);
                 continue;
             }
-            let doubt = now.doubt_over(put.revision).filter(|_| index == Index::Keyword);
-            doubted.extend(doubt.map(|it| Withheld::new(put.id.clone(), put.revision, it.cause)));
             if put_stamp.value != PutStamp::ZERO {
                 // Another put of this revision may be held in its place. Only the content tells.
                 tied.push(put);

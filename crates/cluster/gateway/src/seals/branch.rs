@@ -1,6 +1,6 @@
 //! Whether a sweep's earlier pages are still in the log.
 //!
-//! A sweep goes on after the last key that it has sealed. A forced recovery or old disks can lose those seals and keep
+//! A sweep goes on after the last key that it has withheld. A forced recovery or old disks can lose those facts and keep
 //! their order. The log takes a [step](tidemark_core::Steps) whenever that may have happened, so a place in a sweep is
 //! good only until the next step.
 

@@ -38,16 +38,13 @@ pub struct Listing<'a> {
 }
 
 pub struct Page {
-    /// The keyword commit that was read.
-    pub at: Commit,
     pub found: Vec<Listed>,
     /// The next page begins after this key, if there is one.
     pub last: Option<DocKey>,
 }
 
-pub fn described(listed: Listed, may_be_history: bool) -> ListedDocument {
-    let Listed { id, revision, replaced, .. } = listed;
-    ListedDocument { id, revision, replaced, may_be_replaced: may_be_history && !replaced }
+pub fn described(Listed { id, revision, replaced, .. }: Listed) -> ListedDocument {
+    ListedDocument { id, revision, replaced, may_be_replaced: false }
 }
 
 impl Gateway {
@@ -66,10 +63,10 @@ impl Gateway {
             Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
             None => (services.views.acknowledged().await?.keyword, None),
         };
-        // A seal's dry run must find a filing that an admin may yet call public.
+        // A seal's dry run must find a filing that an admin may yet release.
         let doubted =
             if past_revisions && caller == Caller::Operator { Doubted::Listed } else { Doubted::Hidden };
-        let Page { found, last, .. } =
+        let Page { found, last } =
             match services.list(Listing { filter, past_revisions, in_doubt, doubted, least }, after).await {
                 // The cursor keeps the commit to wait for. A retry without one would wait for a later commit each time.
                 Err(_) if is_first && services.lags_behind(least) => {
@@ -83,9 +80,8 @@ impl Gateway {
         if past_revisions && last.is_none() {
             services.log.place_fence(soon()).await.map_err(from_log)?;
         }
-        let is_refilling = past_revisions && services.is_refilling();
         Ok(ListResponse {
-            documents: found.into_iter().map(|listed| described(listed, is_refilling)).collect(),
+            documents: found.into_iter().map(described).collect(),
             cursor: last.map(|_| cursors.write(&(least, last))),
         })
     }
@@ -142,13 +138,12 @@ impl Services {
                 after,
                 limit: PAGE as u32 + 1,
             };
-            Ok((view.at.keyword, pin.ask_all(&call).await?))
+            pin.ask_all(&call).await
         });
-        let (at, pages) = pages.await?;
-        let mut found = Vec::from_iter(pages.into_iter().flatten());
+        let mut found = Vec::from_iter(pages.await?.into_iter().flatten());
         found.sort_unstable_by_key(|listed| listed.key);
         let last = (found.len() > PAGE).then(|| found[PAGE - 1].key);
         found.truncate(PAGE);
-        Ok(Page { at, found, last })
+        Ok(Page { found, last })
     }
 }

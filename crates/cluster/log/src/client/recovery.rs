@@ -128,11 +128,6 @@ impl LogClient {
             .map(drop)
     }
 
-    /// Lets the seal rules act again after the recoveries up to this commit time.
-    pub async fn confirm_rules(&self, through: Timestamp, deadline: Instant) -> Result<(), LogError> {
-        self.order(Index::Keyword, Action::ConfirmRules(through), deadline).await.map(drop)
-    }
-
     pub(crate) async fn recover_again(
         &self,
         index: Index,

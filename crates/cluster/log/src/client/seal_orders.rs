@@ -1,9 +1,7 @@
 //! Reading and changing the orders to seal by filter.
 
-use std::sync::Arc;
-
-use tidemark_core::{CommitStamp, Index, Timestamp};
-use tidemark_seals::{EndedOrder, Kinship, OrderChange, Orders, RuleId, StandingOrder, StandingOrders};
+use tidemark_core::{CommitStamp, Index};
+use tidemark_seals::{EndedOrder, Kinship, OrderChange, Orders, RuleId, StandingOrder};
 use tidemark_wire::{
     Refusal,
     log::Action,
@@ -17,40 +15,26 @@ use super::{LogClient, LogError};
 const UNION_BYTES: usize = 512 << 10;
 
 impl LogClient {
-    /// All the orders, with every change that has been acknowledged.
-    pub async fn seal_orders(&self, deadline: Instant) -> Result<Orders, Refusal> {
-        self.refresh_orders(true, deadline).await
-    }
-
-    /// The same without the ended orders, which may be many and which no put is tested against.
-    pub async fn standing_orders(&self, deadline: Instant) -> Result<Arc<StandingOrders>, Refusal> {
-        Ok(self.refresh_orders(false, deadline).await?.standing)
-    }
-
-    /// The same for one filter alone. Its cost does not grow with the number of orders, however often they change.
+    /// The orders with one filter, with every change that has been acknowledged. Its cost does not grow with the number of orders, however often they change.
     pub async fn orders_of(&self, rule: RuleId, deadline: Instant) -> Result<Orders, Refusal> {
         self.ask_leader(Index::Keyword, &GetOrdersOf(rule), deadline).await.reply
     }
 
-    /// The standing orders as this client last read them, which may be out of date.
-    pub fn last_standing_orders(&self) -> Arc<StandingOrders> {
-        self.seal_orders.lock().standing.clone()
+    /// The orders as this client last read them, which may be out of date.
+    pub fn last_seal_orders(&self) -> Orders {
+        self.seal_orders.lock().clone()
     }
 
-    async fn refresh_orders(&self, wants_ended: bool, deadline: Instant) -> Result<Orders, Refusal> {
-        let known = self.seal_orders.lock().clone();
-        let request =
-            GetOrders { standing: known.standing.edition, ended: wants_ended.then_some(known.ended.edition) };
+    /// All the orders, with every change that has been acknowledged.
+    pub async fn seal_orders(&self, deadline: Instant) -> Result<Orders, Refusal> {
+        let known = self.last_seal_orders();
+        let request = GetOrders { standing: known.standing.edition, ended: known.ended.edition };
         let ChangedOrders { standing, ended } =
             self.ask_leader(Index::Keyword, &request, deadline).await.reply?;
-        let mut cached = self.seal_orders.lock();
-        if let Some(standing) = &standing {
-            cached.standing = standing.clone();
-        }
-        if let Some(ended) = &ended {
-            cached.ended = ended.clone();
-        }
-        Ok(Orders { standing: standing.unwrap_or(known.standing), ended: ended.unwrap_or(known.ended) })
+        let orders =
+            Orders { standing: standing.unwrap_or(known.standing), ended: ended.unwrap_or(known.ended) };
+        *self.seal_orders.lock() = orders.clone();
+        Ok(orders)
     }
 
     pub async fn swap_audit_events(
@@ -64,16 +48,6 @@ impl LogClient {
     /// Places a [`tidemark_core::Fence`].
     pub async fn place_fence(&self, deadline: Instant) -> Result<CommitStamp, LogError> {
         self.order(Index::Keyword, Action::PlaceFence, deadline).await
-    }
-
-    /// See [`tidemark_seals::Screen`].
-    pub async fn begin_refill(&self, deadline: Instant) -> Result<CommitStamp, LogError> {
-        self.order(Index::Keyword, Action::BeginRefill, deadline).await
-    }
-
-    /// Ends a refill that began at this commit time or earlier.
-    pub async fn end_refill(&self, through: Timestamp, deadline: Instant) -> Result<CommitStamp, LogError> {
-        self.order(Index::Keyword, Action::EndRefill(through), deadline).await
     }
 
     pub async fn change_orders(

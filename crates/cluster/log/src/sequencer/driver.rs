@@ -182,7 +182,7 @@ impl Driver {
             // has given up on may yet commit.
             last_stamped = time.max(newest.time.max(last_stamped).plus_millis(1));
             let tick = Tick {
-                rules: Rules::Format6,
+                rules: Rules::Format7,
                 index: self.index,
                 time: last_stamped,
                 since,
@@ -260,14 +260,10 @@ impl Driver {
         let lifted = |stamp| self.lifted(stamp);
         let rejection = |waiting: &Waiting| {
             let look = waiting.look.as_ref()?;
-            let (through, are_unswept) = self.group.read(|state| {
-                let are_unswept = look.unswept.iter().all(|&id| state.seal_orders().is_unswept(id));
-                (!state.has_decided(&waiting.order)).then(|| (state.newest().commit, are_unswept))
-            })?;
-            let keys = match are_unswept {
-                true => changed.overtaken(look, lifted),
-                false => look.filings.keys().copied().collect(),
-            };
+            let through = self
+                .group
+                .read(|state| (!state.has_decided(&waiting.order)).then(|| state.newest().commit))?;
+            let keys = changed.overtaken(look, lifted);
             (!keys.is_empty()).then_some(Rejection::Overtaken { keys, through })
         };
         let (mut clear, mut overtaken) = (Vec::new(), Vec::new());

@@ -83,6 +83,7 @@ pub enum Rules {
     Format4,
     Format5,
     Format6,
+    Format7,
 }
 
 /// What the leader proposes. Each tick but an interruption or a skip makes exactly one commit.
@@ -130,7 +131,7 @@ pub struct State {
     recoveries: RecoveryBook,
     provenance: Provenance,
     /// The last commit that a release before 0.4.0 made.
-    last_earlier_commit: Commit,
+    last_third_commit: Commit,
     /// By partition, for those that have any. Snapshots of format 6 end before it.
     #[serde(deserialize_with = "or_default")]
     lifts: BTreeMap<Partition, PerIndex<Lifts>>,
@@ -145,6 +146,9 @@ pub struct State {
     last_fourth_commit: Commit,
     #[serde(deserialize_with = "or_default")]
     refill_causes: RefillCauses,
+    /// The last commit that a release before 0.6.0 made. Snapshots of format 9 end before it.
+    #[serde(deserialize_with = "or_default")]
+    last_earlier_commit: Commit,
 }
 
 impl State {
@@ -152,6 +156,10 @@ impl State {
         let previous = self.newest;
         if tick.rules >= Rules::Format6 && previous.commit == self.last_fourth_commit {
             self.upgrade_refill(tick.time.max(previous.time));
+        }
+        if tick.rules >= Rules::Format7 && previous.commit == self.last_earlier_commit {
+            // The next commit's own edition is the last one's hash.
+            self.seal_orders.upgrade((!previous.hash).max(1));
         }
         let resumed = match tick.orders.first().map(|order| &order.action) {
             Some(Action::Interrupt(survivors)) => {
@@ -202,6 +210,9 @@ impl State {
         if tick.rules >= Rules::Format4 {
             self.seal_orders.date_earlier_sweeps(self.moment(tick.rules, &record));
         } else {
+            self.last_third_commit = commit;
+        }
+        if tick.rules < Rules::Format7 {
             self.last_earlier_commit = commit;
         }
         if tick.rules < Rules::Format5 {
@@ -444,10 +455,7 @@ impl State {
                 self.provenance.loss.open(*through, rules < Rules::Format6);
                 Ok(())
             }
-            Action::ConfirmRules(through) => {
-                self.provenance.loss.confirm_rules(*through);
-                Ok(())
-            }
+            Action::ConfirmRules(_) => Ok(()),
             Action::RecoverAgain(stranded_at) => {
                 (self.recoveries.interrupted, self.provenance.loss.stranded_at) =
                     (Some(BTreeSet::new()), Some(*stranded_at));
@@ -552,12 +560,18 @@ impl State {
     }
 
     pub fn last_earlier_commit(&self) -> LastCommits {
-        LastCommits { third: self.last_earlier_commit, fourth: self.last_fourth_commit }
+        LastCommits { third: self.last_earlier_commit, fourth: self.last_earlier_commit }
     }
 
     /// For a snapshot that a release before 0.5.0 wrote.
     pub fn with_earlier_readings(mut self) -> Self {
         self.last_fourth_commit = self.newest.commit;
+        self
+    }
+
+    /// For a snapshot that a release before 0.6.0 wrote.
+    pub fn of_earlier_release(mut self) -> Self {
+        self.last_earlier_commit = self.newest.commit;
         self
     }
 
@@ -590,9 +604,9 @@ impl State {
             is_interrupted: self.survivors().is_some(),
             closure: self.provenance.closure(),
             whole_through: self.recoveries.whole_through(self.provenance.loss.whole_through()),
-            rules_in_doubt: self.provenance.loss.rules_in_doubt(&self.seal_orders),
+            rules_in_doubt: None,
             restored_at: self.provenance.door.restored_at,
-            refilled_since: self.provenance.door.refilled_since,
+            refilled_since: None,
             ranking: self.ranking.clone(),
             era: 0,
         }

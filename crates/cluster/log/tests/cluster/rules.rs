@@ -17,10 +17,10 @@ async fn one_rule_is_fetched_without_the_others() {
         cluster.client.change_orders(change, soon()).await.unwrap();
     }
     let rule = RuleId::of(&filter(7));
-    let all = cluster.client.standing_orders(soon()).await.unwrap();
-    let one = cluster.client.orders_of(rule, soon()).await.unwrap().standing;
-    assert_eq!(Vec::from_iter(one.iter().map(|it| it.order.rule())), [rule]);
-    assert_eq!(one.version, all.version);
-    assert_eq!(cluster.client.last_standing_orders().iter().len(), 20, "puts are tested against all");
+    let all = cluster.client.seal_orders(soon()).await.unwrap();
+    let one = cluster.client.orders_of(rule, soon()).await.unwrap();
+    assert_eq!(Vec::from_iter(one.standing.iter().map(|it| it.order.rule())), [rule]);
+    assert_eq!(one.version(), all.version());
+    assert_eq!(cluster.client.last_seal_orders().standing.iter().len(), 20, "puts are tested against all");
     assert!(cluster.client.orders_of(RuleId::of(&filter(20)), soon()).await.unwrap().standing.is_empty());
 }

@@ -75,7 +75,8 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
         }
     }
     for part in filings.chunks(SettleRequest::MAX_LOOKS) {
-        let request = SettleRequest { finding, looks: part.iter().map(|it| it.look.clone()).collect() };
+        let request =
+            SettleRequest { finding, whole: false, looks: part.iter().map(|it| it.look.clone()).collect() };
         let answer = patiently(async || client.settle(&request).await).await;
         let changed = answer.context("some may not be settled; see `tidemark seals doubts`")?.changed;
         for filing in part {

@@ -56,16 +56,17 @@ pub enum Command {
 pub async fn run(Args { command, format, client }: Args) -> Result<()> {
     let client = Client::new(&client)?;
     match command {
-        Command::Rules => {
-            format.print(&SealRuleList { rules: client.seal_rules().await? }, |list| describe(&list.rules))
-        }
+        Command::Rules => format
+            .print(&SealRuleList { rules: client.seal_rules().await?, old_seals: Vec::new() }, |list| {
+                describe(&list.rules)
+            }),
         Command::Lift { id } => format.print(&client.lift_seal_rule(&id).await?, |rule| {
             format!("Lifted rule {}, {}. What it has sealed stays sealed.", rule.id, json(&rule.filter))
         }),
         Command::Confirm => {
             let request = super::open::closure(&client).await?;
             patiently(async || client.confirm_rules(&request).await).await?;
-            format.print(&SealRuleList { rules: client.seal_rules().await? }, |list| {
+            format.print(&SealRuleList { rules: client.seal_rules().await?, old_seals: Vec::new() }, |list| {
                 format!("Confirmed {}.", count(list.rules.len() as u64, "rule"))
             })
         }
@@ -112,13 +113,6 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
     }
 }
 
-fn note_imported(rules: &[SealRule]) -> &'static str {
-    if !rules.iter().any(|rule| rule.imported) {
-        return "";
-    }
-    "\nAn imported rule only hides what matches. To let it delete for ever, run its `seal … --forever` here."
-}
-
 pub(super) fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("a filter is plain data")
 }
@@ -129,8 +123,7 @@ pub(super) fn describe(rules: &[SealRule]) -> String {
     }
     let row = |rule: &SealRule| {
         let swept = if rule.swept { "yes" } else { "not yet" };
-        let imported = if rule.imported { ", imported" } else { "" };
-        [rule.id.clone(), rule.created.to_string(), format!("{swept}{imported}"), json(&rule.filter)]
+        [rule.id.clone(), rule.created.to_string(), swept.into(), json(&rule.filter)]
     };
-    table(["rule", "created", "swept", "filter"], rules.iter().map(row)) + note_imported(rules)
+    table(["rule", "created", "swept", "filter"], rules.iter().map(row))
 }

@@ -268,7 +268,7 @@ impl Stories {
             let settle = client.call(|gateway| async move {
                 let looks =
                     Vec::from_iter(gateway.doubts(query).await?.filings.into_iter().map(|it| it.look));
-                gateway.settle(SettleRequest { finding: Finding::Public, looks }).await
+                gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await
             });
             session = session.merge(settle.await?.session);
             trace::add("story doubts settled after an import".into(), 1);

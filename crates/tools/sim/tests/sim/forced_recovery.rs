@@ -187,7 +187,7 @@ pub async fn open(client: &Client) -> Result<(), Failure> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rule_whose_lifting_was_lost_seals_nothing_and_one_that_is_confirmed_seals_again() {
+async fn a_rule_whose_lifting_was_lost_destroys_nothing_and_one_that_was_kept_withholds() {
     let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
     let make = async |docket: &str| {
         let request: SealRuleRequest = serde_json::from_value(json!({"filter": {"docket": docket}})).unwrap();
@@ -213,22 +213,23 @@ async fn a_rule_whose_lifting_was_lost_seals_nothing_and_one_that_is_confirmed_s
     within(seconds(30), async || file(100, "other").await).await.unwrap();
     sleep(seconds(10)).await;
 
-    for refused in
-        [file(101, "lifted").await.map(drop), file(102, "kept").await.map(drop), open(&client).await]
-    {
-        let refusal = refused.unwrap_err().to_string();
-        assert!(refusal.contains("`tidemark seals confirm`"), "{refusal}");
-    }
-    lift(lifted).await;
-    // During the refill, a match of the lifted rule might be history that it had covered.
-    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
-    let refill = tidemark_api::Refill { since: status.refilling_since.unwrap() };
-    client.call(|gateway| async move { gateway.end_refill(refill).await }).await.unwrap();
     file(101, "lifted").await.unwrap();
-    let request = closure(&client).await;
-    client.call(|gateway| async move { gateway.confirm_rules(request).await }).await.unwrap();
     let session = file(102, "kept").await.unwrap();
     open(&client).await.unwrap();
+    assert_eq!(count_held(&client, 101..103, session).await, 0);
+    lift(lifted).await;
+    let release = client.call(|gateway| async move {
+        let query = tidemark_api::DoubtQuery { id: Some(filings::id(101)), cursor: None };
+        let looks = vec![gateway.doubts(query).await?.filings.remove(0).look];
+        gateway
+            .settle(tidemark_api::SettleRequest {
+                finding: tidemark_api::Finding::Public,
+                whole: true,
+                looks,
+            })
+            .await
+    });
+    let session = session.merge(release.await.unwrap().session);
     assert_eq!(count_held(&client, 100..102, session).await, 2);
     assert_eq!(count_held(&client, 102..103, session).await, 0);
 }

@@ -722,8 +722,8 @@ async fn distinct_words_or_names_that_fill_their_share_of_memory_stop_keyword_pu
     }
 }
 
-/// Fills a disk with short filings, seals them by filter, and settles as sealed those that a refill left in doubt.
-async fn fill_and_seal_by_filter(vectors: &[Index], is_refilling: bool) {
+/// Fills a disk with short filings, withholds them by a rule, and settles them as sealed.
+async fn fill_and_seal_by_filter(vectors: &[Index]) {
     const BATCH: u64 = 200;
     let (cluster, client) = loaded(small(1)).await;
     cluster.bed.disk(&cluster.with_role(Role::Shard)[0]).set_capacity(CAPACITY);
@@ -741,7 +741,6 @@ async fn fill_and_seal_by_filter(vectors: &[Index], is_refilling: bool) {
         next += BATCH;
     }
     let seal = client.call(move |gateway| async move {
-        let refill = if is_refilling { Some(gateway.begin_refill().await?) } else { None };
         let mut cursor = None;
         loop {
             let request = from_value(json!({"filter": {"docket": "sealed"}, "forever": true})).unwrap();
@@ -750,13 +749,11 @@ async fn fill_and_seal_by_filter(vectors: &[Index], is_refilling: bool) {
                 break;
             }
         }
-        let Some(refill) = refill else { return Ok(()) };
-        gateway.end_refill(refill).await?;
         loop {
             let page = gateway.doubts(DoubtQuery { id: None, cursor }).await?;
             for filings in page.filings.chunks(SettleRequest::MAX_LOOKS) {
                 let looks = filings.iter().map(|it| it.look.clone()).collect();
-                gateway.settle(SettleRequest { finding: Finding::Sealed, looks }).await?;
+                gateway.settle(SettleRequest { finding: Finding::Sealed, whole: false, looks }).await?;
             }
             cursor = page.cursor;
             if cursor.is_none() {
@@ -774,17 +771,12 @@ async fn fill_and_seal_by_filter(vectors: &[Index], is_refilling: bool) {
 
 #[test]
 fn a_seal_by_filter_frees_a_disk_that_short_filings_have_filled() {
-    block_on(fill_and_seal_by_filter(&[Index::Dense, Index::Token], false));
-}
-
-#[test]
-fn a_seal_by_filter_frees_a_full_disk_once_its_doubts_are_settled() {
-    block_on(fill_and_seal_by_filter(&[Index::Dense, Index::Token], true));
+    block_on(fill_and_seal_by_filter(&[Index::Dense, Index::Token]));
 }
 
 #[test]
 fn a_seal_by_filter_frees_a_full_disk_of_filings_that_have_no_tokens() {
-    block_on(fill_and_seal_by_filter(&[Index::Dense], false));
+    block_on(fill_and_seal_by_filter(&[Index::Dense]));
 }
 
 #[tokio::test(start_paused = true)]

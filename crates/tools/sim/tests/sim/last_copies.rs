@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use serde_json::json;
-use tidemark_api::{Op, OpenRequest, ReadRequest, SealRuleRequest, Session};
+use tidemark_api::{Op, ReadRequest, SealRuleRequest, Session};
 use tidemark_check::Gateway;
 use tidemark_core::{Commits, Condition, Filter, Index, Revision, Scalar, Timestamp};
 use tidemark_env::{Clock, Disk, state_file};
@@ -96,11 +96,6 @@ impl Story {
         until_closed(&self.client).await;
         let status = self.client.call(|gateway| async move { gateway.status().await }).await.unwrap();
         let closed = status.closed.unwrap();
-        let since = closed.since.unwrap();
-        let confirm = |gateway: tidemark_gateway::Gateway| async move {
-            gateway.confirm_rules(OpenRequest { since }).await
-        };
-        self.client.call(confirm).await.unwrap();
         try_opening_past_down_shards(&self.cluster, &self.client).await.unwrap();
         closed.message
     }
@@ -247,7 +242,7 @@ while client.call(async |gateway| gateway.finish_sweeps().await).await.unwrap().
         async |client| {
             put_text(client, 1001, "found public", "sealed").await;
             let looks = vec![list(client).await.remove(0).look];
-            let request = tidemark_api::SettleRequest { finding: tidemark_api::Finding::Public, looks };
+            let request = tidemark_api::SettleRequest { finding: tidemark_api::Finding::Public, whole: false, looks };
             client.call(|gateway| async move { gateway.settle(request).await }).await.unwrap();
             put_text(client, 1002, "in doubt", "sealed").await;
         },
@@ -257,20 +252,6 @@ while client.call(async |gateway| gateway.finish_sweeps().await).await.unwrap().
     until_closed(&story.client).await;
     story.cluster.kill(&story.witness);
     story.force_recovery().await;
-    let since = story
-        .client
-        .call(async |gateway| gateway.status().await)
-        .await
-        .unwrap()
-        .closed
-        .unwrap()
-        .since
-        .unwrap();
-    story
-        .client
-        .call(move |gateway| async move { gateway.confirm_rules(OpenRequest { since }).await })
-        .await
-        .unwrap();
     story.open().await;
     story.cluster.boot(&story.witness);
     story.until_healthy().await;

@@ -133,7 +133,7 @@ impl Story {
         let query = DoubtQuery { id: Some(id.into()), cursor: None };
         let settle = self.client.call(|gateway| async move {
             let looks = vec![gateway.doubts(query).await?.filings.remove(0).look];
-            gateway.settle(SettleRequest { finding: Finding::Public, looks }).await
+            gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await
         });
         settle.await.unwrap();
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join;
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
 use tidemark_core::{Commit, CommitStamp, DocKey, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil};
-use tidemark_seals::{Citation, Orders, Row, Seals, Source, unjudged};
+use tidemark_seals::{Citation, Orders, Row, unjudged};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
 use tokio::time::timeout_at;
 
@@ -73,17 +73,15 @@ impl Case {
         };
         let citation = Citation {
             at: CommitStamp { commit: stage.commit, time: stage.commit_time, ..CommitStamp::default() },
-            seals: Seals { deleted: standing.sealed, veils: &standing.veils },
             shown: current.map(|it| Row {
                 key,
                 version: PutVersion { revision: it.revisions.keyword, stamp: it.stamp },
                 fields: &it.fields,
             }),
-            is_after_backup: self.is_after_backup,
         };
         self.is_surely_undeleted(place)
             && !unjudged::withholds_hit(&standing.settled, &cited)
-            && self.orders.judge(&cited, Source::Receipt(citation)).admits
+            && !self.orders.withholds(&cited, citation)
     }
 
     /// False if any of a hit's three revisions is deleted or under a doubt, or might be deleted by a delete that a restore

@@ -1,26 +1,36 @@
-//! The sweep for imported ended orders. Their own cluster's sweep could not find the rows that only this one has.
+//! The sweep for imported [old seals](tidemark_seals::EndedOrder::stands). Their own cluster's sweep could not find the rows that only this one has.
 //!
 //! One pass over all filings serves all such orders. The log lists them until it has ended, so any gateway can make it again.
-//! It needs no look: a put from after the import is tested against them as it comes.
+//! A put from after the import is tested against them as it comes.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, HashedFilter, Index};
 use tidemark_log::Submission;
-use tidemark_seals::{EndedOrders, OrderChange, OrderId};
-use tidemark_wire::seals::{Found, Position};
+use tidemark_seals::{EndedOrders, OrderChange, OrderId, Orders, Row};
+use tidemark_wire::{
+    seals::Position,
+    shard::{FilingRows, ListRows, RowsOf},
+};
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout_at},
 };
 
 use crate::{
-    audit::DeleteList, error::from_log, ingest::SUBMIT_TIMEOUT, seals::branch::Branch, services::Services,
+    audit::DeleteList,
+    error::from_log,
+    ingest::SUBMIT_TIMEOUT,
+    seals::branch::Branch,
+    services::Services,
+    view::{READ_TIMEOUT, Wanted},
 };
 
 /// The filings, or the orders, that one commit deals with.
 const SAVED_AT_ONCE: usize = 2000;
+/// The filings whose fields one call reads, in about a quarter of a second.
+const SCANNED_AT_ONCE: u32 = 50_000;
 
 /// How far this gateway's pass has come.
 #[derive(Default)]
@@ -46,7 +56,7 @@ impl Services {
 
     /// Begins no page after `until`. Returns how many orders still await a sweep.
     pub(super) async fn sweep_imported_ends(&self, until: Instant) -> Result<usize, ApiError> {
-        if let Ok(mut pass) = timeout_at(until, self.ingest.sweep_targets.ended.0.lock()).await {
+        if let Ok(mut pass) = timeout_at(until, self.ingest.sweeps.ended.0.lock()).await {
             self.go_on(&mut pass, until).await?;
         }
         Ok(unswept(&*self.ended_orders().await?).len())
@@ -78,9 +88,9 @@ impl Services {
             if Instant::now() >= until {
                 return Ok(());
             }
-            let (found, following) = self.find_matches(&filters, self.unless_lost(*least), position).await?;
+            let (found, following) = self.scan(&filters, self.unless_lost(*least), position).await?;
             for found in found.chunks(SAVED_AT_ONCE) {
-                self.seal_found(found, &ended).await?;
+                self.withhold_found(found, &ended).await?;
             }
             *next = following;
         }
@@ -92,16 +102,38 @@ impl Services {
         Ok(())
     }
 
-    async fn seal_found(&self, found: &[Found], ended: &EndedOrders) -> Result<(), ApiError> {
-        let (mut seals, mut listed) = (Submission::default(), DeleteList::default());
-        for filing in found.iter().map(Found::filing) {
-            let additions = filing.import_ends(ended, |order, _| order.awaits_sweep());
-            additions.veils.iter().for_each(|veil| listed.push_veil(filing.id, &self.exported(veil)));
-            seals.veils.extend(additions.veils);
-            seals.facts.extend(additions.facts);
+    /// One page of the filings with a readable row that a filter matches, and the position of the next.
+    async fn scan(
+        &self,
+        filters: &[Arc<HashedFilter>],
+        least: Commit,
+        Position { slot, after }: Position,
+    ) -> Result<(Vec<FilingRows>, Option<Position>), ApiError> {
+        let mut wanted = Wanted::within(READ_TIMEOUT);
+        wanted.session.keyword = least;
+        let found = self.views.pinned(&wanted, |pin| async move {
+            let (view, from) = (pin.view().await?, pin.first_readable().await?);
+            let (partition, slots) = pin.partition_with(slot);
+            let of = RowsOf::Matches { filters: filters.to_vec(), after, limit: SCANNED_AT_ONCE };
+            let page = pin.ask(partition, &ListRows { view, from, of }).await?;
+            Ok((page.filings, Position::next(page.last, slots.end)))
+        });
+        found.await
+    }
+
+    async fn withhold_found(&self, found: &[FilingRows], ended: &Arc<EndedOrders>) -> Result<(), ApiError> {
+        let orders = Orders { ended: ended.clone(), ..Orders::default() };
+        let (mut doubts, mut listed) = (Submission::default(), DeleteList::default());
+        for FilingRows { key, id, rows } in found {
+            for it in rows {
+                let row = Row { key: *key, version: it.version, fields: &it.fields };
+                for doubt in orders.catch_with(&row, || it.digest, |order| order.awaits_sweep()) {
+                    self.add_doubt(Some(id), doubt, &mut doubts, &mut listed);
+                }
+            }
         }
-        if seals.veils.len() + seals.facts.len() > 0 {
-            self.ingest.save(Index::Keyword, seals, listed).await?;
+        if !doubts.facts.is_empty() {
+            self.ingest.save(Index::Keyword, doubts, listed).await?;
         }
         Ok(())
     }

@@ -167,6 +167,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         erasures: Default::default(),
         recoveries: Default::default(),
         provenance: Default::default(),
+        last_third_commit: newest.commit,
         last_earlier_commit: newest.commit,
         ranking: Default::default(),
         lack: None,

@@ -106,6 +106,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         erasures: old.erasures,
         recoveries: old.recoveries,
         provenance,
+        last_third_commit: old.newest.commit,
         last_earlier_commit: old.newest.commit,
         last_fourth_commit: old.newest.commit,
         lifts: BTreeMap::new(),

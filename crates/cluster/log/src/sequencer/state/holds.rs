@@ -94,12 +94,10 @@ impl Holds {
         match rules {
             _ if before == self.announced => HeldChange::Same,
             Rules::Format1 => HeldChange::All(self.announced.iter().copied().collect()),
-            Rules::Format2 | Rules::Format3 | Rules::Format4 | Rules::Format5 | Rules::Format6 => {
-                HeldChange::Some {
-                    added: self.announced.difference(&before).copied().collect(),
-                    removed: before.difference(&self.announced).copied().collect(),
-                }
-            }
+            _ => HeldChange::Some {
+                added: self.announced.difference(&before).copied().collect(),
+                removed: before.difference(&self.announced).copied().collect(),
+            },
         }
     }
 

@@ -197,7 +197,7 @@ impl Tick {
 
     pub fn without_commit(index: Index, orders: Vec<Arc<Order>>) -> Self {
         Self {
-            rules: Rules::Format6,
+            rules: Rules::Format7,
             index,
             time: Timestamp::default(),
             since: None,

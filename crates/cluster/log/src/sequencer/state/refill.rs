@@ -1,4 +1,4 @@
-//! What begins and ends a [refill](tidemark_seals::Screen).
+//! What began and ended a *refill* in 0.5.0. It decided which of that release's writes landed, so its logs need this to replay.
 //!
 //! One refill may have several causes. An admin who accepts a loss or a backup speaks only for that cause, so the refill goes on
 //! while it has another. Saying that the writers have caught up ends them all.
@@ -67,7 +67,7 @@ impl State {
     /// and editions. A past seal of theirs does not say whether it was imported, so any begins a refill.
     pub(super) fn upgrade_refill(&mut self, now: Timestamp) {
         let provenance = &mut self.provenance;
-        if self.last_earlier_commit.0 > 0 {
+        if self.last_third_commit.0 > 0 {
             // The next commit's own edition is the last one's hash.
             self.seal_orders.renew_ended_edition((!self.newest.hash).max(1));
             if provenance.door.refilled_since.is_some()

@@ -1,7 +1,7 @@
 //! The sequencer's side of seals by filter. Only the keyword index has any orders.
 
 use tidemark_core::{Index, PutStamp, record::Record};
-use tidemark_seals::{Edition, Kinship, Moment, OrderBook, Refused, Screen};
+use tidemark_seals::{Edition, Kinship, Moment, OrderBook, Refused};
 use tidemark_wire::log::{Rejection, Write};
 
 use super::{Rules, State};
@@ -16,20 +16,19 @@ impl State {
         &self.seal_orders
     }
 
-    pub fn screen(&self) -> Screen<'_> {
-        Screen {
-            book: &self.seal_orders,
-            refilling_since: self.provenance.door.refilled_since,
-            was_recovered: self.recoveries.has_survivor(),
-        }
-    }
-
     /// A write lands only under the orders that it was tested against. Deletes by id need no test.
     pub(super) fn check_screening(&self, rules: Rules, write: &Write) -> Result<(), Rejection> {
+        let book = &self.seal_orders;
         let is_current = match write.screening.version {
-            Some(version) if rules < Rules::Format6 => version == self.seal_orders.version(),
-            Some(version) => version == self.screen().version(),
-            None => write.batch.is_none() || self.seal_orders.standing().len() == 0,
+            Some(version) if rules >= Rules::Format7 => version == book.version(),
+            Some(version) if rules >= Rules::Format6 => {
+                let refilling_since = self.provenance.door.refilled_since;
+                version == book.version_of_refills(refilling_since, self.recoveries.has_survivor())
+            }
+            Some(version) => version == book.earlier_version(),
+            None if write.batch.is_none() => true,
+            None if rules >= Rules::Format7 => !book.tests_puts(),
+            None => book.standing().len() == 0,
         };
         if is_current { Ok(()) } else { Err(Rejection::RulesChanged) }
     }
@@ -49,6 +48,7 @@ impl State {
             time: record.stamp.time,
             edition: edition_of(record),
             is_earlier: rules < Rules::Format6,
+            lifts_for_good: rules >= Rules::Format7,
         }
     }
 

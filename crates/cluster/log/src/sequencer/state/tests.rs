@@ -472,17 +472,6 @@ fn restore_rule(created: Timestamp, swept_by: u64) -> Action {
 }
 
 #[test]
-fn a_recovery_doubts_a_restored_rule_from_a_clock_that_was_ahead() {
-    let mut log = Log::default();
-    log.run(restore_rule(Timestamp(600_000), 7)).unwrap();
-    log.state.tick(Tick::interruption(INDEX, BTreeSet::new()));
-    let resume =
-        Action::Resume { commit: Commit(5), lost_batches: BTreeSet::new(), writes_through: Timestamp(0) };
-    let resumed = log.run(resume).unwrap();
-    assert_eq!(log.state.read_terms().rules_in_doubt, Some(resumed.time));
-}
-
-#[test]
 fn an_old_logs_rule_is_the_clusters_own_only_if_it_was_made_here() {
     let add = || Action::ChangeRules(RuleChange::Add { filter: Arc::default(), created: None });
     let restore = || restore_rule(Timestamp(600_000), 7);
@@ -507,7 +496,7 @@ fn puts_land_only_under_the_orders_that_they_were_tested_against() {
     log.run(Action::Write(puts(None))).unwrap();
 
     log.run(place(1)).unwrap();
-    let with_rule = Some(log.state.seal_orders().version());
+    let with_rule = Some(log.state.seal_orders().earlier_version());
     log.run(place(2)).unwrap();
     log.run(Action::Write(puts(with_rule))).unwrap();
     log.run(Action::Write(Write { batch: None, ..puts(None) })).expect("deletes need no test");
@@ -525,7 +514,7 @@ fn a_snapshot_of_format_6_is_read_with_no_lifts_and_no_legal_ranking() {
     let mut log = Log::default();
     log.run(write(1)).unwrap();
     let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
-    assert_eq!(bytes.split_off(bytes.len() - 2), [0, 0], "no cause of a refill");
+    assert_eq!(bytes.split_off(bytes.len() - 3), [0, 0, 1], "no cause of a refill, and one earlier commit");
     assert_eq!(
         bytes.split_off(bytes.len() - 5),
         [0, 1, 0, 0, 1],
@@ -543,7 +532,7 @@ fn a_snapshot_of_format_7_or_8_is_read_with_its_legal_ranking() {
     log.run(write(1)).unwrap();
     log.state.ranking.last_without_formula = Commit::ZERO;
     let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
-    assert_eq!(bytes.split_off(bytes.len() - 2), [0, 0], "no cause of a refill");
+    assert_eq!(bytes.split_off(bytes.len() - 3), [0, 0, 1], "no cause of a refill, and one earlier commit");
     assert_eq!(bytes.pop(), Some(1), "one earlier commit");
     assert_eq!(
         <State as tidemark_consensus::StateMachine>::read_older_snapshot(8, &bytes).unwrap(),
@@ -552,6 +541,19 @@ fn a_snapshot_of_format_7_or_8_is_read_with_its_legal_ranking() {
     assert_eq!(bytes.pop(), Some(0), "no lack");
     assert_eq!(
         <State as tidemark_consensus::StateMachine>::read_older_snapshot(7, &bytes).unwrap(),
+        log.state
+    );
+}
+
+#[test]
+fn a_snapshot_of_format_9_is_read_with_all_its_commits_as_earlier_ones() {
+    let mut log = Log::default();
+    log.run(write(1)).unwrap();
+    log.run_now(write(1)).unwrap();
+    let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
+    assert_eq!(bytes.pop(), Some(2), "two earlier commits");
+    assert_eq!(
+        <State as tidemark_consensus::StateMachine>::read_older_snapshot(9, &bytes).unwrap(),
         log.state
     );
 }

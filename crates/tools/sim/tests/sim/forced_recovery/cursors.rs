@@ -66,7 +66,7 @@ async fn a_list_of_news_whose_since_was_lost_has_expired_and_can_begin_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_seal_sweeps_its_lost_pages_again_once_its_rule_is_confirmed() {
+async fn a_seal_sweeps_its_lost_pages_again() {
     let (cluster, client) = loaded(shape()).await;
     let put = |number| {
         let id = filings::id(number);
@@ -83,15 +83,10 @@ async fn a_seal_sweeps_its_lost_pages_again_once_its_rule_is_confirmed() {
         lose(&cluster, within(seconds(20), async || seal(placed.cursor.clone()).await)).await.unwrap();
     assert_eq!(page.documents.len(), 2000);
 
-    let unconfirmed = seal(page.cursor.clone()).await.map(drop);
-    let request = closure(&client).await;
-    client.call(|gateway| async move { gateway.confirm_rules(request).await }).await.unwrap();
     while page.cursor.is_some() {
         page = seal(page.cursor).await.unwrap();
     }
     for first in [100, 800, 1500] {
         assert_eq!(count_held(&client, first..first + 700, Session::default()).await, 0);
     }
-    let refusal = unconfirmed.unwrap_err().to_string();
-    assert!(refusal.contains("`tidemark seals confirm`"), "{refusal}");
 }

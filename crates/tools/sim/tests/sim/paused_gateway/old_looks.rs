@@ -254,7 +254,7 @@ async fn find_all_public(client: &Client) -> Result<(), Failure> {
     let settle = client.call(|gateway| async move {
         let looks =
             gateway.doubts(DoubtQuery::default()).await?.filings.into_iter().map(|it| it.look).collect();
-        gateway.settle(SettleRequest { finding: Finding::Public, looks }).await
+        gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await
     });
     settle.await.map(drop)
 }

@@ -11,7 +11,7 @@ pub struct Door {
     pub catching_up_to: Option<Timestamp>,
     /// Only this index's commit is used.
     pub restored_at: Commits,
-    /// See [`tidemark_core::ReadTerms::refilled_since`].
+    /// Only the ticks of 0.5.0 depend on it.
     pub refilled_since: Option<Timestamp>,
 }
 

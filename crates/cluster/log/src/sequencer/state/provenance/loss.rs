@@ -10,7 +10,6 @@ use tidemark_core::{
     Allowances, Commit, CommitStamp, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
-use tidemark_seals::OrderBook;
 use tidemark_wire::recovery::Recovery;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,7 +24,7 @@ pub struct Loss {
     pub past: BTreeMap<Commit, WholeThrough>,
     /// The time of the last recovery, and what all since the last opening have left.
     pub unopened: Option<(Timestamp, WholeThrough)>,
-    /// A rule from before this time may have been lifted in a lost commit.
+    /// Nothing reads it, but snapshots have it.
     pub rules_doubted_at: Option<Timestamp>,
     /// The writers that the index had at the recovery. Ticks from before 0.5.0 take out those that go back.
     pub to_rewind: BTreeSet<String>,
@@ -81,8 +80,6 @@ impl Loss {
         self.given_up.clear();
         self.past.insert(last.lost.end, whole);
         self.unopened = Some((now, self.unopened.map_or(whole, |(_, its)| whole.earliest(its))));
-        self.rules_doubted_at = Some(now);
-
         self.to_rewind = writers;
         self.writes_through = Some(whole.writes);
         last.lost.start
@@ -103,14 +100,8 @@ impl Loss {
         }
     }
 
-    /// A confirmation that was meant for an earlier recovery does nothing.
-    pub fn confirm_rules(&mut self, through: Timestamp) {
-        self.rules_doubted_at.take_if(|doubted_at| *doubted_at <= through);
-    }
-
     /// If it `may_accept`, as before 0.5.0, and the index had no writer at the recovery, this also accepts the loss.
     pub fn open(&mut self, through: Timestamp, may_accept: bool) {
-        self.confirm_rules(through);
         if self.unopened.take_if(|(recovered_at, _)| *recovered_at <= through).is_some() && may_accept {
             self.end_unless_awaited();
         }
@@ -123,11 +114,5 @@ impl Loss {
 
     pub fn whole_through(&self) -> Option<WholeThrough> {
         self.unopened.map(|(_, whole)| whole)
-    }
-
-    pub fn rules_in_doubt(&self, book: &OrderBook) -> Option<Timestamp> {
-        self.rules_doubted_at.filter(|doubted_at| {
-            book.standing().any(|it| it.order.is_rule() && it.order.created < *doubted_at)
-        })
     }
 }

@@ -1,8 +1,8 @@
-//! What begins and ends a refill.
+//! What began and ended a refill in 0.5.0, whose ticks must replay as they ran, and what the upgrade makes of its orders.
 
 use tidemark_core::{Filter, HashedFilter};
 use tidemark_seals::{
-    Kinship, SealOrder, StandingOrder,
+    Kinship, OrderId, SealOrder, StandingOrder,
     earlier::{PastSeal, Reach, RuleBook},
 };
 
@@ -23,12 +23,26 @@ fn restore() -> Action {
 
 impl Log {
     fn refilling_since(&self) -> Option<Timestamp> {
-        self.state.screen().refilling_since
+        self.state.provenance.door.refilled_since
     }
 
     fn screened_puts(&self) -> Action {
         let Action::Write(mut puts) = write(1) else { unreachable!() };
-        puts.screening.version = Some(self.state.screen().orders().standing.version);
+        let was_recovered = self.state.recoveries.has_survivor();
+        puts.screening.version =
+            Some(self.state.seal_orders.version_of_refills(self.refilling_since(), was_recovered));
+        Action::Write(puts)
+    }
+
+    fn run_upgraded(&mut self, action: Action) -> Outcome {
+        let order = self.order(action);
+        let tick = self.next_tick(20, &[order]);
+        self.state.tick(Tick { rules: Rules::Format7, ..tick }).outcomes.remove(0)
+    }
+
+    fn puts_under_the_rules(&self) -> Action {
+        let Action::Write(mut puts) = write(1) else { unreachable!() };
+        puts.screening.version = Some(self.state.seal_orders.orders().version());
         Action::Write(puts)
     }
 }
@@ -165,4 +179,35 @@ fn voters_agree_on_a_put_whether_they_have_an_old_past_seal_from_the_log_or_from
         let puts = replayed.screened_puts();
         assert_eq!(loaded.run_now(puts.clone()), Ok(replayed.run_now(puts).unwrap()));
     }
+    assert_eq!(loaded.run_upgraded(Action::PlaceFence), replayed.run_upgraded(Action::PlaceFence));
+    let puts = replayed.puts_under_the_rules();
+    assert_eq!(loaded.run_upgraded(puts.clone()), Ok(replayed.run_upgraded(puts).unwrap()));
+}
+
+#[test]
+fn the_upgrade_sweeps_each_rule_again_and_tests_puts_against_the_seals_that_had_ended() {
+    let mut log = Log::default();
+    let id = |nonce| OrderId { rule: RuleId::of(&Filter::default()), nonce };
+    let swept = |nonce| Action::ChangeOrders(OrderChange::NoteSwept(vec![id(nonce)]));
+    for (nonce, extent) in [(1, Extent::Forever), (2, Extent::Through(Revision(1)))] {
+        log.run_now(Action::ChangeOrders(OrderChange::Place { filter: Arc::default(), extent, nonce }))
+            .unwrap();
+        log.run_now(swept(nonce)).unwrap();
+    }
+    let are_swept = |log: &Log| Vec::from_iter(log.state.seal_orders.standing().map(|it| it.is_swept));
+    assert_eq!(are_swept(&log), [true]);
+    log.run_upgraded(Action::PlaceFence).unwrap();
+    assert_eq!(are_swept(&log), [false]);
+    log.run_upgraded(swept(1)).unwrap();
+    log.run_upgraded(Action::PlaceFence).unwrap();
+    assert_eq!(are_swept(&log), [true]);
+
+    for nonce in [1, 2] {
+        let stale = log.puts_under_the_rules();
+        assert_eq!(log.run_upgraded(write(1)), Err(Rejection::RulesChanged));
+        log.run_upgraded(stale.clone()).unwrap();
+        log.run_upgraded(Action::ChangeOrders(OrderChange::LiftOrders(vec![id(nonce)]))).unwrap();
+        assert_eq!(log.run_upgraded(stale), Err(Rejection::RulesChanged));
+    }
+    log.run_upgraded(write(1)).unwrap();
 }

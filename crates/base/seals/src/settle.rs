@@ -1,0 +1,74 @@
+//! What an admin's decision on a withheld filing saves.
+//!
+//! A decision names the doubts that were listed, and no others. So it is safe to save at any later time: a text that a rule has
+//! caught meanwhile has a doubt of its own.
+
+use tidemark_core::{
+    Cause, Digest, DocKey, Doubt, Revision, Sealing, Settled, limits::MAX_REVISION, short_hash,
+};
+
+/// A filing as an admin sees it listed.
+#[derive(Clone, Copy, Debug)]
+pub struct Case<'a> {
+    pub key: DocKey,
+    /// Those that are open.
+    pub doubts: &'a [Doubt],
+    /// The text that the keyword index holds, unless it is sealed.
+    pub text: Option<(Revision, Digest)>,
+}
+
+/// It must be saved in one commit.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Settlement {
+    pub sealed: Option<Revision>,
+    pub withheld: Option<Doubt>,
+    pub released: Vec<Settled>,
+}
+
+impl Case<'_> {
+    fn over(&self, revision: Revision) -> impl Iterator<Item = &Doubt> + Clone {
+        self.doubts.iter().filter(move |it| revision <= it.through)
+    }
+
+    pub fn hides(&self, revision: Revision) -> bool {
+        self.over(revision).next().is_some()
+    }
+
+    /// Shows the text's revision and later ones. Earlier ones stay withheld, since the vector indexes may still hold them.
+    ///
+    /// It is refused if there is no text, or if another text of this revision or a higher one was caught. Vectors name only their
+    /// revision, so that text's would be shown.
+    pub fn release(&self) -> Option<Settlement> {
+        let (revision, digest) = self.text?;
+        if self.over(revision).any(|it| it.bars(revision, digest)) {
+            return None;
+        }
+        let mut released = Vec::from_iter(self.over(revision).map(|it| Settled::release(self.key, it.nonce)));
+        released.sort_unstable();
+        let earlier = || Doubt {
+            cause: Cause::EarlierRevision,
+            ..Doubt::through(self.key, Revision(revision.0 - 1), short_hash(&(revision, &released)))
+        };
+        let withheld = (revision.0 > 1 && !released.is_empty()).then(earlier);
+        Some(Settlement { sealed: None, withheld, released })
+    }
+
+    /// Shows all that is not sealed.
+    pub fn release_whole(&self) -> Settlement {
+        let released = self.doubts.iter().map(|it| Settled::release(self.key, it.nonce)).collect();
+        Settlement { released, ..Settlement::default() }
+    }
+
+    /// Destroys the revisions through one that is withheld. No later rule can read those, so unless a later text is shown
+    /// already, the next one needs a person's word.
+    pub fn seal(&self, through: Revision) -> Settlement {
+        let all = Revision(MAX_REVISION);
+        let later = || Doubt {
+            cause: Cause::AfterSeal,
+            if_sealed: Sealing::Delete(all),
+            ..Doubt::through(self.key, all, short_hash(&("sealed", through)))
+        };
+        let is_shown = self.text.is_some_and(|(revision, _)| !self.hides(revision));
+        Settlement { sealed: Some(through), withheld: (!is_shown).then(later), released: Vec::new() }
+    }
+}

@@ -1,0 +1,146 @@
+//! The conditional write: look the filings up, decide, and save only if nothing that the decision rests on has changed.
+//!
+//! A decision rests on two things: the rules that the texts were tested against, and the other puts of the batch's revisions. The
+//! leader checks both, and says what it has found if it turns the batch away. The next attempt allows for that.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tidemark_api::{ApiError, Withheld};
+use tidemark_core::{CommitStamp, DocKey, Doubt, Index, record::Put};
+use tidemark_log::Submission;
+use tidemark_seals::Orders;
+use tidemark_wire::{log::Findings, shard::Standing};
+use tokio::time::Instant;
+
+use super::{
+    SUBMIT_TIMEOUT, Stamp, Unsaved,
+    held::{Question, look_up},
+    precedence::Precedence,
+    stamping::apply_stamp,
+};
+use crate::{audit::DeleteList, services::Services};
+
+/// A batch is turned away up to three times for neighbours, and once for each other put or new leader that comes while it looks for the last.
+const MOST_ATTEMPTS: usize = 10;
+/// For rules that keep changing. It leaves room for the longest look-up.
+const RULES_PATIENCE: Duration = Duration::from_secs(25);
+
+pub struct ConditionalWrite<'a> {
+    pub index: Index,
+    /// Its puts have yet to be stamped.
+    pub batch: Submission,
+    /// The place of each put among the ops.
+    pub places: &'a [usize],
+    pub stamp: Stamp,
+    pub deletes: DeleteList,
+    /// Its caller looks the filings up once they are searchable, so their seals need not be looked up now.
+    pub is_looked_up_later: bool,
+}
+
+/// A saved batch, and what its writer must be told.
+pub struct Saved {
+    pub stamp: CommitStamp,
+    pub puts: Vec<Put>,
+    /// The filings whose puts lose to other content of their revisions.
+    pub lost: BTreeSet<DocKey>,
+    /// Those whose puts are of sealed revisions.
+    pub sealed: BTreeSet<DocKey>,
+    pub unchecked: BTreeSet<DocKey>,
+    pub withheld: Vec<Withheld>,
+}
+
+impl ConditionalWrite<'_> {
+    pub async fn save(self, services: &Services) -> Result<Saved, ApiError> {
+        let Self { index, mut batch, places, stamp, deletes, is_looked_up_later } = self;
+        // A text that the batch itself replaces is never stored, but its vectors may be.
+        let texts = if index == Index::Keyword { batch.puts.clone() } else { Vec::new() };
+        let contenders = apply_stamp(&mut batch.puts, stamp.value).into_iter();
+        let mut precedence =
+            Precedence::new(index, stamp, contenders.map(|(put, at)| (put, places[at])).collect());
+        let look_ups = &services.ingest.look_ups[index];
+        let forgotten_through = look_ups.forgotten_through();
+        let mut findings = Findings { forgotten_through, through: forgotten_through, ..Findings::default() };
+        let mut orders = if texts.is_empty() { Orders::default() } else { services.log.last_seal_orders() };
+        let mut caught = services.screen(&orders, texts.clone()).await?;
+        let mut standings = None;
+        let deadline = Instant::now() + RULES_PATIENCE;
+        loop {
+            let wants_seals = !texts.is_empty()
+                && !is_looked_up_later
+                && standings.is_none()
+                && may_withhold(services, &orders);
+            let question = Question {
+                seals_of: texts.iter().filter(|_| wants_seals).map(|put| put.key).collect(),
+                ..precedence.question(&findings)
+            };
+            let found = look_up(services, index, question).await;
+            precedence.decide(&std::mem::take(&mut findings), &found)?;
+            precedence.stamp(&mut batch.puts);
+            if wants_seals {
+                standings = Some(found.standings);
+            }
+
+            let screened = (!texts.is_empty()).then(|| orders.version());
+            let mut attempt =
+                Submission { screened, checks: Vec::from_iter(precedence.check()), ..batch.clone() };
+            let mut listed = deletes.clone();
+            for (id, doubt) in &caught {
+                services.add_doubt(Some(id), doubt.clone(), &mut attempt, &mut listed);
+            }
+            match services.ingest.save(index, attempt, listed).await {
+                Err(Unsaved::TurnedAway(found)) if batch.times_turned_away + 1 < MOST_ATTEMPTS => {
+                    batch.times_turned_away += 1;
+                    look_ups.note(&found);
+                    findings = found;
+                }
+                Err(Unsaved::RulesChanged) if Instant::now() < deadline => {
+                    orders = services.seal_orders(Instant::now() + SUBMIT_TIMEOUT).await?;
+                    caught = services.screen(&orders, texts.clone()).await?;
+                }
+                outcome => {
+                    let (lost, unchecked) = (precedence.lost(), precedence.unchecked());
+                    let (sealed, withheld) = Default::default();
+                    let mut saved =
+                        Saved { stamp: outcome?, puts: batch.puts, lost, sealed, unchecked, withheld };
+                    if let Some(standings) = standings {
+                        saved.note_seals(&standings, caught.into_iter().map(|(_, doubt)| doubt));
+                    }
+                    return Ok(saved);
+                }
+            }
+        }
+    }
+}
+
+/// A forced recovery may have lost every rule, while the shards still have their doubts.
+fn may_withhold(services: &Services, orders: &Orders) -> bool {
+    !orders.is_empty() || services.views.barriers.seen().is_some_and(|seen| !seen.terms.lost.is_empty())
+}
+
+impl Saved {
+    /// `standings` are from before the batch, which has added the doubts `caught`.
+    fn note_seals(&mut self, standings: &BTreeMap<DocKey, Standing>, caught: impl Iterator<Item = Doubt>) {
+        let mut raised = BTreeMap::<_, Vec<_>>::new();
+        caught.for_each(|doubt| raised.entry(doubt.key).or_default().push(doubt));
+        let unknown = Standing::default();
+        let mut has_unsealed = BTreeMap::new();
+        for put in &self.puts {
+            let now = standings.get(&put.key).unwrap_or_else(|| {
+                self.unchecked.insert(put.key);
+                &unknown
+            });
+            let is_unsealed = now.sealed < put.revision;
+            *has_unsealed.entry(put.key).or_insert(false) |= is_unsealed;
+            let is_open = |doubt: &&Doubt| now.settled.iter().all(|it| it.nonce != doubt.nonce);
+            let mut doubts = raised.get(&put.key).into_iter().flatten().filter(is_open).chain(&now.doubts);
+            if let Some(doubt) = doubts.find(|it| is_unsealed && put.revision <= it.through) {
+                self.withheld.push(Withheld::new(put.id.clone(), put.revision, doubt));
+            }
+        }
+        self.sealed
+            .extend(has_unsealed.into_iter().filter(|(_, is_unsealed)| !is_unsealed).map(|(key, _)| key));
+    }
+}
