@@ -18,7 +18,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, value::RawValue};
 
 pub use self::spans::Point;
-use crate::spelling::{self, DAY_BYTES};
+use crate::{
+    likeness,
+    spelling::{self, DAY_BYTES},
+};
 
 /// One field value, or one element of a list field.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -239,7 +242,7 @@ impl Scalar {
 
     /// Whether it has digits, and so may be a date, but is no ISO one. No list of dates' spellings is ever whole.
     pub fn may_be_any_date(&self) -> bool {
-        self.spelled().contains(|next: char| next.is_ascii_digit()) && Period::of(self).is_none()
+        self.spelled().contains(char::is_numeric) && Period::of(self).is_none()
     }
 
     /// Whether it is a double past 64 bits, which is what 0.2.0 and earlier made of a long whole number.
@@ -326,8 +329,11 @@ impl Between {
         self.texts.is_some() && self.numbers.is_none() && self.dates.is_none()
     }
 
-    /// Whether it contains the value, or would by some reading of a date or number that has no clear one.
+    /// Whether it contains the value, or would by some reading of a date or number that has no clear one, or as it is seen.
     pub fn may_contain(&self, value: &Scalar) -> bool {
+        if value.text().and_then(likeness::as_seen).is_some_and(|seen| self.contains(&Scalar::Text(seen))) {
+            return true;
+        }
         if let Some((dates, period)) = self.dates.as_ref().zip(Period::of(value)) {
             return self.contains(value) || dates.overlaps(&period);
         }

@@ -2,14 +2,24 @@
 
 use std::borrow::Cow;
 
+use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
 use serde_json::{Map, Value};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{
     Between, Condition, Filter, Scalar,
     spelling::{self, is_digits, is_numeral},
 };
 
-const DASHES: [char; 5] = ['‐', '‑', '–', '—', '−'];
+const DASHES: &str = "‐‑‒–—―−⁃˗֊⸺⸻﹘﹣─";
+const APOSTROPHES: &str = "‘’‚‛′‵ʹʻʼʽˈ´`ꞌ";
+const QUOTES: &str = "“”„‟″‶ʺˮ";
+/// It has a width and no ink, but Unicode does not count it as a space.
+const BLANK_BRAILLE: char = '\u{2800}';
+
+/// Small Cyrillic and Greek letters, of which the small or the capital form looks like the Latin letter below.
+const FOREIGN_LETTERS: &str = "авекмнорстухіјѕһԁԛԝαβεζηικμνορτυχ";
+const LATIN_LETTERS: &str = "abekmhopctyxijshdqwabezhikmnoptyx";
 
 impl Filter {
     /// Whether the fields match, or would by another reading of some values. Those are the values *in doubt*.
@@ -32,7 +42,7 @@ impl Filter {
 fn may_name(wanted: &Scalar, stored: &Scalar) -> bool {
     let (sought, own) = (plain(&wanted.spelled()).into_owned(), stored.spelled());
     let is_alike = match stored {
-        Scalar::Text(_) => spelling::day(&own).is_none() && parts(&own).any(|part| plain(part) == sought),
+        Scalar::Text(_) => spelling::day(&own).is_none() && plain_parts(&own).any(|part| part == sought),
         _ => typed(&sought).is_some_and(|typed| typed.spelled() == own),
     };
     is_alike || wanted.names(stored) || (wanted.is_day() && stored.may_be_any_date())
@@ -44,9 +54,37 @@ pub fn typed(plain: &str) -> Option<Scalar> {
     plain.parse().ok().map(Scalar::Bool).or_else(|| Scalar::of_numeral(plain))
 }
 
-/// The value in small letters, without what a spreadsheet, a data frame or a word processor adds: `1,539` and `1539.0`
+/// The text as a reader sees it: with one form of each letter, dash, quote and space, and without what is invisible. `None` if it
+/// is that already, but for the spaces around it.
+pub fn as_seen(text: &str) -> Option<String> {
+    let is_usual = |byte: u8| matches!(byte, b' '..=b'~') && byte != b'`';
+    if text.bytes().all(is_usual) && !text.contains("  ") {
+        return None;
+    }
+    let invisible = CodePointSetData::new::<DefaultIgnorableCodePoint>();
+    let seen = |it: char| match it {
+        _ if it.is_whitespace() || it == BLANK_BRAILLE => Some(' '),
+        _ if it.is_control() || invisible.contains(it) => None,
+        _ if DASHES.contains(it) => Some('-'),
+        _ if APOSTROPHES.contains(it) => Some('\''),
+        _ if QUOTES.contains(it) => Some('"'),
+        _ => Some(it),
+    };
+    // Normalising takes `´` apart, and makes `−` of a raised minus.
+    let normal = String::from_iter(text.chars().filter_map(seen).nfkc().filter_map(seen));
+    Some(Vec::from_iter(normal.split_whitespace()).join(" ")).filter(|seen| seen != text.trim())
+}
+
+/// The value [as it is seen](as_seen), in small letters, and without what a spreadsheet or a data frame adds: `1,539` and `1539.0`
 /// become `1539`, and `24–CV–1138` becomes `24-cv-1138`.
 pub fn plain(value: &str) -> Cow<'_, str> {
+    match as_seen(value) {
+        Some(seen) => plain_of_seen(&seen).into_owned().into(),
+        None => plain_of_seen(value),
+    }
+}
+
+fn plain_of_seen(value: &str) -> Cow<'_, str> {
     let value = match value.split_once('.') {
         Some((whole, zeros))
             if zeros.bytes().all(|byte| byte == b'0') && is_numeral(&value.replace(',', "")) =>
@@ -60,15 +98,36 @@ pub fn plain(value: &str) -> Cow<'_, str> {
     });
     if has_thousands {
         value.replace(',', "").into()
-    } else if value.contains(|next: char| next.is_uppercase() || DASHES.contains(&next)) {
-        value.replace(DASHES, "-").to_lowercase().into()
+    } else if !value.is_ascii() {
+        // By way of capitals, `ß` meets `SS`, and `ς` meets `σ`.
+        let small = value
+            .chars()
+            .flat_map(char::to_lowercase)
+            .flat_map(char::to_uppercase)
+            .flat_map(char::to_lowercase);
+        let latin = |it| {
+            FOREIGN_LETTERS
+                .chars()
+                .zip(LATIN_LETTERS.chars())
+                .find(|pair| pair.0 == it)
+                .map_or(it, |pair| pair.1)
+        };
+        String::from_iter(small.nfd().map(latin)).into()
+    } else if value.contains(|next: char| next.is_ascii_uppercase()) {
+        value.to_ascii_lowercase().into()
     } else {
         value.into()
     }
 }
 
+/// The [`plain`] form of a text and of each of its items, as it is stored and as it is seen.
+pub fn plain_parts(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let seen = as_seen(text).map(|seen| Vec::from_iter(parts(&seen).map(|it| plain(it).into_owned().into())));
+    parts(text).map(plain).chain(seen.into_iter().flatten())
+}
+
 /// The text, and its items if it may be a list that was stored as one text: `['a', 'b']`, `a; b` or `24-1138, 24-1139`.
-pub fn parts(text: &str) -> impl Iterator<Item = &str> {
+fn parts(text: &str) -> impl Iterator<Item = &str> {
     let inside = text.strip_prefix(['[', '{', '(']).and_then(|rest| rest.strip_suffix([']', '}', ')']));
     let quoted = inside.into_iter().flat_map(|inside| inside.split('\'').chain(inside.split('"')));
     let list = inside.unwrap_or(text);

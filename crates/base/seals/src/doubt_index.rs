@@ -15,6 +15,7 @@ struct OfField {
     by_likeness: BTreeMap<String, BTreeMap<String, Vec<usize>>>,
     with_dates: Vec<usize>,
     with_numbers: Vec<usize>,
+    with_ranges: Vec<usize>,
 }
 
 impl DoubtIndex {
@@ -59,24 +60,29 @@ impl OfField {
                 }
                 self.with_dates.extend(values.iter().any(Scalar::is_day).then_some(number));
             }
-            Condition::Range(low, high) => match Between::new(low, high) {
-                Between { numbers: Some(_), .. } => self.with_numbers.push(number),
-                Between { dates: Some(_), .. } => self.with_dates.push(number),
-                _ => {}
-            },
+            Condition::Range(low, high) => {
+                self.with_ranges.push(number);
+                match Between::new(low, high) {
+                    Between { numbers: Some(_), .. } => self.with_numbers.push(number),
+                    Between { dates: Some(_), .. } => self.with_dates.push(number),
+                    _ => {}
+                }
+            }
             Condition::Words(_) | Condition::Exists | Condition::Not(_) | Condition::Any(_) => {}
         }
     }
 
     fn find(&self, value: &Scalar, found: &mut Vec<usize>) {
         let spelled = value.spelled();
-        let alike =
-            likeness::parts(&spelled).filter_map(|part| self.by_likeness.get(&*likeness::plain(part)));
+        let alike = likeness::plain_parts(&spelled).filter_map(|part| self.by_likeness.get(&*part));
         found.extend(
             alike.flatten().filter(|(wanted, _)| **wanted != spelled).flat_map(|(_, filters)| filters),
         );
+        if likeness::as_seen(&spelled).is_some() {
+            found.extend(&self.with_ranges);
+        }
         let is_plain_date = spelling::day(&spelled).is_some() && !spelling::has_other_time(&spelled);
-        if !is_plain_date && spelled.contains(|next: char| next.is_ascii_digit()) {
+        if !is_plain_date && spelled.contains(char::is_numeric) {
             found.extend(&self.with_dates);
             if !spelling::is_numeral(&spelled) {
                 found.extend(&self.with_numbers);
@@ -97,7 +103,7 @@ mod tests {
     fn the_index_finds_every_doubt_and_nothing_for_a_plain_value() {
         let values = r#"["24-cv-7", "24-CV-7", "24–cv–7", "24-cv-7, 24-cv-8", 2019, "2019", "2,019", "2019.0", 1.5, "1.50",
             "007", 7, true, "TRUE", "2019-12", "2019-12-31", "2019-12-15", "2019-12-31T10:15:00Z", "2019-12-31 3:15 PM",
-            "4/2/1950", 20190402, "Lynch", "lynch; Stahl", "", "1250 USD", ["x", "24-Cv-7"]]"#;
+            "4/2/1950", 20190402, "Lynch", "lynch; Stahl", "", "1250 USD", "\u200bSelya", "２０１９", "Sel\u00adya", ["x", "24-Cv-7"]]"#;
         let values: Vec<Value> = serde_json::from_str(values).unwrap();
         let ends = values.iter().flat_map(Scalar::all_of);
         let bounds = ends.flat_map(|end| [Bound::Included(end.clone()), Bound::Excluded(end)]);

@@ -228,18 +228,16 @@ impl Search<'_> {
         }
         self.test(Self::other_texts(self.shapes), |own| {
             let own = own.spelled();
-            likeness::parts(&own).any(|part| sought.contains(&*likeness::plain(part)))
+            likeness::plain_parts(&own).any(|part| sought.contains(&*part))
         });
         if values.iter().any(|value| value.is_day) {
             self.test(self.numbers().chain(Self::other_texts(self.shapes)), Scalar::may_be_any_date);
         }
     }
 
-    fn doubtful_range(&mut self, SoughtRange { between, plain, days, .. }: &SoughtRange) {
+    fn doubtful_range(&mut self, SoughtRange { between, days, .. }: &SoughtRange) {
         let (shapes, may_contain) = (self.shapes, |value: &Scalar| between.may_contain(value));
-        if plain.is_none() {
-            self.test(Self::other_texts(shapes), may_contain);
-        }
+        self.test(Self::other_texts(shapes), may_contain);
         let Some([sure, possible]) = days else { return };
         self.test(if between.numbers.is_some() { self.years() } else { self.numbers() }, may_contain);
         let [sure, possible] =

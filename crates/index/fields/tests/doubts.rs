@@ -178,6 +178,45 @@ fn a_value_in_other_letter_case_is_in_doubt() {
 }
 
 #[test]
+fn a_value_that_only_looks_the_same_is_in_doubt_both_ways() {
+    for (typed, alike) in [
+        ("Pe\u{f1}a", "Pen\u{303}a"),
+        ("PE\u{d1}A", "pen\u{200d}\u{303}a"),
+        ("Marsh Odell", "Marsh\u{a0}Odell"),
+        ("Marsh Odell", "Marsh  \t\nOdell"),
+        ("O'Dell", "O\u{2019}Dell"),
+        ("O'Dell", "O\u{b4}Dell"),
+        ("O'Dell", "O`Dell"),
+        ("the \"Bounty\"", "the \u{201c}Bounty\u{201d}"),
+        ("77-1138", "77-1138\u{200b}"),
+        ("77-1138", "\u{feff} 77-\u{202a}1138\u{202c}\0"),
+        ("77-1138", "77\u{2012}1138"),
+        ("77-1138", "７７－１１３８"),
+        ("Griffin", "Gri\u{fb03}n"),
+        ("Griffin", "Grif\u{ad}fin"),
+        ("Strauß", "STRAUSS"),
+        ("24-cv-7", "24-\u{441}v-7"),
+        ("BAKER", "\u{412}\u{391}KER"),
+    ] {
+        for [wanted, stored] in [[typed, alike], [alike, typed]] {
+            let values = [stored, "Pena", "77-1139"].map(|it| json!(it).to_string());
+            assert_eq!(
+                verdicts(is(json!(wanted)), &values.each_ref().map(String::as_str)),
+                "?--",
+                "{stored:?}"
+            );
+        }
+    }
+    assert_eq!(verdicts(is(json!("24-1139")), &[r#""24-1138,\u00a024-1139""#]), "?");
+    assert_eq!(verdicts(is(json!("O'Dell")), &[r#""['Marsh', 'O’Dell']""#]), "?");
+    assert_eq!(verdicts(is(json!(1539)), &[r#""１５３９""#, r#""1539\u200b""#]), "??");
+    assert_eq!(verdicts(is(json!("1539\u{200b}")), &["1539"]), "?");
+    assert_eq!(verdicts(is(json!("2019-04-02")), &[r#""２０１９-０４-０２""#]), "?");
+    let dockets = [r#""\u200bcv-15""#, r#""cv–15""#, r#""cv–35""#];
+    assert_eq!(verdicts(range(json!("cv-10"), json!("cv-19")), &dockets), "??-");
+}
+
+#[test]
 fn a_list_that_was_stored_as_one_text_is_in_doubt_for_each_item() {
     for (list, item, other) in [
         ("['24-1138', '24-1139']", "24-1139", "24-113"),
