@@ -66,7 +66,6 @@ def test_a_passage_that_runs_over_a_page_mark_has_both_pages(url, page):
     expect(page.locator(".snippet small")).to_have_text("At 560-561:")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text before the first mark has no page")
 def test_a_passage_before_the_first_page_mark_has_its_page(url, page):
     text = f"A writ of novel disseisin. {FILLER[:900]} *560 {FILLER[:900]} *561 {FILLER[:900]} *562 End."
     load(url, [{"id": "opening", "text": text, "fields": {"citation": "517 U.S. 559"}}])

@@ -27,7 +27,6 @@ def bring_in(url, tmp_path):
     return run
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one plain word, such as `v`, is a match")
 @pytest.mark.parametrize("text", ["Fernandez v. California", "can the occupant object to a search"])
 def test_unrelated_filings_are_not_new(page, bring_in, text):
     related = "Under Fernandez v. California, an absent occupant can not object to a search."
@@ -59,7 +58,8 @@ def test_what_is_new_for_a_name_has_the_filings_that_cite_it_otherwise(page, bri
     bring_in([{"id": f"first {text}", "text": text}])
     search(page, text)
     page.goto(cite(page, 0))
-    bring_in([{"id": f"later {text}", "text": citing, "title": "Later"}])
+    unrelated = {"id": f"tax {text}", "text": "In 1973 the United States sued. Doe Co. v. Roe."}
+    bring_in([{"id": f"later {text}", "text": citing, "title": "Later"}, unrelated])
     page.get_by_role("link", name="What is new since").click()
     expect(titles(page)).to_have_text(["Later"])
 

@@ -23,11 +23,13 @@ def filing(id, text="So ordered.", **fields):
     return {"id": id, "text": text, "fields": fields}
 
 
-def chain(client, text):
+def chain(client, text, **options):
     """Each step gives the ids that are new."""
     since = "0.0.0"
     while True:
-        page = client.search(text, ranking="legal", since=since, limit=100, total=True, timeout_ms=60_000)
+        page = client.search(
+            text, ranking="legal", since=since, limit=100, total=True, timeout_ms=60_000, **options
+        )
         since = page.at
         assert page.total == len(page.hits)
         yield {hit.id for hit in page.hits}
@@ -63,12 +65,13 @@ def test_a_chain_has_what_a_seal_makes_room_for(url, client):
         assert waiting in listed | next(news)
 
 
-def test_a_chain_has_a_title_that_comes_to_resemble_the_name(url, client):
+def test_a_chain_has_a_title_that_comes_to_resemble_a_pasted_name(url, client):
     load(url, [filing("venn", title="Venn v. Doe"), *(filing(f"venn-{n}", "Venn") for n in range(20))])
-    news = chain(client, "Venn v. Harlow")
+    news = chain(client, "Venn v. Harlow", syntax="plain")
     listed = next(news)
     load(url, [filing(f"harlow-{n}", "Harlow") for n in range(60)])
-    assert "venn" in {hit.id for hit in client.search("Venn v. Harlow", ranking="legal", limit=100).hits}
+    hits = client.search("Venn v. Harlow", syntax="plain", ranking="legal", limit=100).hits
+    assert "venn" in {hit.id for hit in hits}
     assert "venn" in listed | next(news)
 
 
@@ -118,7 +121,11 @@ def test_sealing_the_cited_case_between_pages_removes_nothing_else(url, client, 
 
 def test_sealing_a_named_case_between_pages_lets_in_no_other(url, client):
     load(url, [filing(f"ash-{n}", "Denied. " * (9 - n), title="Ash v. Elm", n=n) for n in range(7)])
-    pages = client.pages("Ash v. Elm", ranking="legal", limit=2, **SORTED)
+    # Pasted text takes the five likeliest titles. A name that means its case takes them all.
+    pages = client.pages("Ash v. Elm", syntax="plain", ranking="legal", limit=2, **SORTED)
+    whole = client.pages("Ash v. Elm", ranking="legal", limit=2, **SORTED)
+    next(whole)
     next(pages)
     seal(url, "ash-0")
     assert [hit.id for page in pages for hit in page.hits] == ["ash-2", "ash-3", "ash-4"]
+    assert [hit.id for page in whole for hit in page.hits] == [f"ash-{n}" for n in range(2, 7)]

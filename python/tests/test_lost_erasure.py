@@ -56,7 +56,9 @@ def test_a_wait_fails_and_names_the_holds_that_keep_an_old_codebook():
     ("while_cleaning", "at_the_end", "message"),
     [(None, ["a-motion"], "a-motion"), (["a-motion"], [], "a-motion"), ([], None, "without a ready replica")],
 )
-def test_a_wait_fails_if_withheld_filings_may_be_stored_unless_they_are_to_be_kept(while_cleaning, at_the_end, message):
+def test_a_wait_fails_if_withheld_filings_may_be_stored_unless_they_are_to_be_kept(
+    while_cleaning, at_the_end, message
+):
     answers = [
         (2, "noon", "deleting", "erased", [], None),
         (2, "noon", "cleaning", "erased", [], while_cleaning),

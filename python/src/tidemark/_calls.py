@@ -422,7 +422,9 @@ class Calls:
         """The holds that `erase` would end, because they keep sealed content."""
         return [Hold.from_json(hold) for hold in (yield from self.send("GET", "/v1/erasures/holds"))["holds"]]
 
-    def erase(self, *, wait: bool = False, timeout: timedelta | None = None, keep_withheld: bool = False) -> Call[Json]:
+    def erase(
+        self, *, wait: bool = False, timeout: timedelta | None = None, keep_withheld: bool = False
+    ) -> Call[Json]:
         """Begins to remove all that is sealed from every node's files, and ends the holds that keep any.
 
         With `wait`, returns once every node that is up has done so. The result names those that are away.
@@ -431,7 +433,9 @@ class Calls:
         erasure = yield from self._change("keyword", "POST", "/v1/erasures")
         return (yield from self._await_erasure(erasure, timeout, keep_withheld)) if wait else erasure
 
-    def erasure(self, *, wait: bool = False, timeout: timedelta | None = None, keep_withheld: bool = False) -> Call[Json]:
+    def erasure(
+        self, *, wait: bool = False, timeout: timedelta | None = None, keep_withheld: bool = False
+    ) -> Call[Json]:
         """The latest erasure, with each node's state. A wait past `timeout` raises; the erasure goes on."""
         erasure = yield from self.send("GET", "/v1/erasures/latest")
         return (yield from self._await_erasure(erasure, timeout, keep_withheld)) if wait else erasure

@@ -3,7 +3,7 @@
 import logging
 from dataclasses import dataclass
 from datetime import datetime
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -70,12 +70,16 @@ class Passage:
     """The page on which it begins, if that is sure. Only a page such as `364A` is a string."""
     last_page: int | str | None = None
     """The page on which it ends, if that is a later one."""
+    reporter: str | None = None
+    """The one of the filing's citations that `page` belongs to."""
+    part: Literal["majority", "concurrence", "dissent"] | None = None
+    """Whose opinion it is from. None where the text does not say, or says both."""
 
     @classmethod
     def from_json(cls, passage: Json) -> "Passage":
         highlights = [(start, end) for start, end in passage["highlights"]]
-        pages = passage["page"], passage.get("last_page")
-        return cls(passage["text"], highlights, passage["start"], passage["end"], *pages)
+        source = (passage.get(key) for key in ("page", "last_page", "reporter", "part"))
+        return cls(passage["text"], highlights, passage["start"], passage["end"], *source)
 
 
 @dataclass(frozen=True, slots=True)

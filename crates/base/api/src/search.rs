@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, ops::Not};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidemark_core::{Commit, Commits, PerIndex, Revision, Timestamp};
 use utoipa::ToSchema;
 
@@ -38,9 +38,11 @@ pub enum Reason {
     NamedCase,
     /// Its title has a part of that name. The case that was meant may be absent.
     SimilarName,
+    /// It has one of the query's citations as its own, but another name than the query gives. It is not the cited case.
+    NameDiffers,
     /// The filing's text has one of the query's citations.
     HasCitation,
-    /// Its text has another citation of a case that the query cites.
+    /// Its text has another citation of a case that the query cites, or names while it is counted.
     HasParallelCitation,
 }
 
@@ -143,7 +145,8 @@ pub struct SearchRequest {
     /// The answer gains a receipt, which reopens it after its commits have expired.
     #[serde(skip_serializing_if = "Not::not")]
     pub receipt: bool,
-    /// The answer gains the number of eligible documents that match `text` and `filter`.
+    /// The answer gains the number of eligible documents that match `text` and `filter`. With this, `facets`, `sort` or
+    /// `since`, a case's name or full citation in `text` matches only as a whole.
     #[serde(skip_serializing_if = "Not::not")]
     pub total: bool,
     /// The answer gains the values that those documents have in these fields; up to 16.
@@ -153,7 +156,7 @@ pub struct SearchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<BTreeMap<String, Direction>>,
     /// The hits are all the matches of `text` and `filter` that became eligible, or that a writer changed, after these
-    /// commits. The first page's `session` is the next search's `since`.
+    /// commits. Words such as `when` match nothing by themselves. The first page's `session` is the next search's `since`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since: Option<Session>,
 }
@@ -245,6 +248,10 @@ pub enum WarningCode {
     UnknownSince,
     /// With `collapse`, a seal since the first page has taken a group from the list, although it still has a match.
     GroupsLeftOut,
+    /// Under the legal ranking, no eligible filing has a case citation of `text` as its own.
+    UnknownCitation,
+    /// One has, but under another name than `text` gives it.
+    NameDiffers,
 }
 
 impl SearchResponse {
@@ -314,6 +321,38 @@ pub struct Passage {
     /// The page on which it ends, if that is a later one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_page: Option<StarPage>,
+    /// The one of the filing's citations that `page` belongs to, or null. Only a receipt from before 0.6.0 lacks the key.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub reporter: Option<Option<String>>,
+    /// Null where the text does not say, or says both. Only a receipt from before 0.6.0 lacks the key.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Part>)]
+    pub part: Option<Option<Part>>,
+}
+
+/// Tells a null from a key that is absent, so that a receipt opens as it was made.
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(value: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(value).map(Some)
+}
+
+/// Whose words a passage has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Part {
+    Majority,
+    Concurrence,
+    Dissent,
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Majority => "majority",
+            Self::Concurrence => "concurrence",
+            Self::Dissent => "dissent",
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -10,6 +10,14 @@ import { refusal } from "./refusal.js";
 /** A link that would be longer lists only the cited hit's page, so that it can still be mailed. */
 const LINK_CHARACTERS = 16_000;
 
+export const pagesOf = ({ page, last_page }) => (last_page === undefined ? `${page}` : `${page}-${last_page}`);
+
+/** As in “128 S. Ct. 2783, 2827 (dissent)”, for each passage whose reporter is known. */
+function pinCites({ passages = [] }) {
+  const pins = passages.filter(({ reporter }) => reporter).map((passage) => `${passage.reporter}, ${pagesOf(passage)}${passage.part ? ` (${passage.part})` : ""}`);
+  return [...new Set(pins)].join("; ");
+}
+
 function linkTo(rank, { pages, first, earlier }) {
   const receipts = pages.map((page) => page.receipt).join(".");
   const { before, receipt } = pages.at(-1);
@@ -39,6 +47,7 @@ export async function citationView(hit, rank, list, isUnsealed) {
     copy.textContent = "Copy";
     whole.value = [
       `${titleOf(hit)} (${hit.id}, revision ${hit.revisions.keyword}) was result ${rank} for: ${describeSought(request)}`,
+      pinCites(hit) && `Passages: ${pinCites(hit)}`,
       filter && `Filter: ${filter}`,
       request.sort && `Order: ${describeOrder(request.sort)}`,
       options && `Options: ${options}`,

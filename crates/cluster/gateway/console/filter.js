@@ -82,7 +82,7 @@ function valueOf(name, typed, control = "Other field") {
 }
 
 /** The courts to type for a filter's `names`. */
-function courtsNamed(names) {
+export function courtsNamed(names) {
   const courts = [];
   for (const name of names) {
     if (courts.flatMap(spellings).includes(name)) continue;

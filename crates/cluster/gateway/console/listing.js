@@ -6,7 +6,7 @@
 // A receipt speaks only for the text that was ranked. Any other stays open only while the cluster still gives it.
 
 import { SEARCH_MS, call, isOutage } from "./api.js";
-import { citationView } from "./citation.js";
+import { citationView, pagesOf } from "./citation.js";
 import { showDialog } from "./dialog.js";
 import { byId, element, notice } from "./dom.js";
 import { filingView, isSameFiling, readFilings, titleOf } from "./filing.js";
@@ -24,6 +24,7 @@ const REASONS = new Map([
   ["cited_case", "The cited case"],
   ["named_case", "The named case"],
   ["similar_name", "A similar name"],
+  ["name_differs", "Has the citation, under another name"],
   ["has_citation", "Has the citation"],
   ["has_parallel_citation", "Has a parallel citation"],
 ]);
@@ -32,11 +33,13 @@ const GONE = "This filing's text is no longer available. It may have been sealed
 const REPLACED = "This filing was changed while it was open. This is its new text.";
 
 const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
-const quoted = (passage, label) => element("p", { className: "snippet" }, label && element("small", {}, label), ...marked(passage.text, highlighted(passage)));
+const quoted = (passage, ...labels) => element("p", { className: "snippet" }, ...labels, ...marked(passage.text, highlighted(passage)));
 
-function pagesOf({ page, last_page }) {
-  if (page === null) return "No page";
-  return last_page === undefined ? `At ${page}` : `At ${page}-${last_page}`;
+/** Whose words a passage has, and where they are: “Dissent · 128 S. Ct. 2783 · At 2827”. */
+function sourceOf(passage) {
+  const part = passage.part && element("b", { className: `part ${passage.part}` }, `${passage.part[0].toUpperCase()}${passage.part.slice(1)} · `);
+  const pages = passage.page === null ? "No page" : `At ${pagesOf(passage)}`;
+  return [part, passage.reporter && element("cite", {}, `${passage.reporter} · `), element("small", {}, `${pages}: `)];
 }
 
 /** The few fields that tell most about a hit, apart from its title. */
@@ -59,8 +62,8 @@ const readingOf = ({ understood, forms }) => forms && { understood, forms };
 
 /** Each is a paragraph. Joined to the one before, it would read as one quotation with an omission. */
 function quotations({ passages, snippet }) {
-  if (passages) return passages.map((passage) => quoted(passage, `${pagesOf(passage)}: `));
-  return snippet ? [quoted(snippet), ...(snippet.elsewhere ?? []).map((passage) => quoted(passage, "Elsewhere: "))] : [];
+  if (passages) return passages.map((passage) => quoted(passage, ...sourceOf(passage)));
+  return snippet ? [quoted(snippet), ...(snippet.elsewhere ?? []).map((passage) => quoted(passage, element("small", {}, "Elsewhere: ")))] : [];
 }
 
 /** A check that reads the `shown` filing again, and puts what it finds in the dialog if that differs. */

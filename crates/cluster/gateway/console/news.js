@@ -7,23 +7,29 @@ import { refusal } from "./refusal.js";
 import { dateField } from "./roles.js";
 import { showRequest } from "./search.js";
 
+/** Any one of several plain words is a match, so some matches are far better than others. */
+const isQuestion = ({ text = "", syntax }) => /\S\s+\S/.test(text) && (syntax === "plain" || !/["“”]|\b(AND|OR|NOT)\b|\s[/+]\w|^[\d§]/.test(text));
+
 export async function showNews(listing, params, length) {
   const [cited] = (await openLink(listing, params)) ?? [];
   if (!cited) return;
   listing.earlier = cited;
-  const { text, syntax, ranking, plurals, passages, filter, same_revision, sort, collapse } = cited.request;
+  const { text, syntax, ranking, plurals, passages, filter, same_revision, sort, collapse, max_staleness_ms, tolerate_missing } = cited.request;
+  const isBestFirst = !sort && ranking === "legal" && isQuestion(cited.request);
   try {
     const request = {
-      ...{ text, syntax, ranking, plurals, passages, same_revision, collapse },
+      ...{ text, syntax, ranking, plurals, passages, same_revision, collapse, tolerate_missing },
+      max_staleness_ms: params.has("stale") ? undefined : max_staleness_ms,
       filter: filter ?? {},
       since: commitsOf(cited),
-      sort: sort ?? { [await dateField()]: "desc" },
+      sort: sort ?? (isBestFirst ? undefined : { [await dateField()]: "desc" }),
       elsewhere: true,
       receipt: true,
       timeout_ms: SEARCH_MS,
     };
     const groups = collapse ? `, one for each ${describeGroup(request)}` : "";
-    await showRequest(listing, request, `Filings that have come or changed since the search of ${timeOf(cited)} for ${describeSearch(request)}${groups}.`, length);
+    const caption = `Filings that have come or changed since the search of ${timeOf(cited)} for ${describeSearch(request)}${isBestFirst ? ", best first" : ""}${groups}.`;
+    await showRequest(listing, { request, caption, link: params }, length);
   } catch (error) {
     listing.part("notices").append(refusal(error));
   }

@@ -50,7 +50,9 @@ export function explain(error, params) {
     case "too_stale":
       return [
         `The results would be ${duration(stalenessOf(error.stages))} out of date, which is more than you allowed. Try later, or `,
-        searchLink(params, { limit: null }, "show them anyway"),
+        params?.has("pages")
+          ? element("a", { href: `#new?stale=on&pages=${params.get("pages")}` }, "show them anyway")
+          : searchLink(params, { limit: null }, "show them anyway"),
         ".",
         folded("For your operator", error.message, commitsView(error.stages)),
       ];

@@ -4,7 +4,7 @@ import { INDEXES, SEARCH_MS, call, session } from "./api.js";
 import { COUNTING, Counts } from "./counts.js";
 import { countFilings, showCourts } from "./courts.js";
 import { byId, count, element, notice, time } from "./dom.js";
-import { CANDIDATES, courtsOf, describeFilter, exclusionsOf, filterOf, spellings } from "./filter.js";
+import { CANDIDATES, courtsNamed, courtsOf, describeFilter, exclusionsOf, filterOf, spellings } from "./filter.js";
 import { describeFreshness, leftOutOf } from "./freshness.js";
 import { markCited } from "./listing.js";
 import { DAMAGED } from "./receipt.js";
@@ -54,24 +54,29 @@ function checkFormShows(params) {
 /** Lists the first page, or as many pages as give `length` hits. */
 export const showSearch = (listing, params, length = 0) => new Search(listing, params).start(length);
 
-/** The same for a search that the form can't show. `caption` says what it is. */
-export const showRequest = (listing, request, caption, length = 0) => new Search(listing, new URLSearchParams(), request, caption).start(length);
+/** The same for a search that the form can't show. `given` has its `request`, a `caption` that says what it is, and its `link`'s parameters. */
+export const showRequest = (listing, given, length = 0) => new Search(listing, new URLSearchParams(), given).start(length);
 
 class Search {
   #listing;
   #params;
   #request;
   #caption;
+  #link;
+  /** The limit on staleness. */
+  #limit;
   /** The newest page's answer. */
   #last;
   #counts;
   #maskedWarnings = [];
 
-  constructor(listing, params, request, caption) {
+  constructor(listing, params, { request, caption, link } = {}) {
     this.#listing = listing;
     this.#params = params;
-    this.#request = request;
+    this.#request = request && { ...request, max_staleness_ms: undefined };
+    this.#limit = request?.max_staleness_ms ?? (Number(params.get("limit")) || undefined);
     this.#caption = caption;
+    this.#link = link;
     listing.part("more").onclick = () => this.#more();
     listing.onSealed = () => this.#counts?.recount();
   }
@@ -121,7 +126,13 @@ class Search {
   /** Only a first page has a limit, since the later ones are older. */
   get #staleness() {
     if (this.#request.at) return {};
-    return { session: session(), max_staleness_ms: Number(this.#params.get("limit")) || undefined };
+    return { session: session(), max_staleness_ms: this.#limit };
+  }
+
+  /** The courts as they were typed. Each is sought in several spellings, so the cluster's warning of one of those says nothing. */
+  get #courts() {
+    const { court } = this.#request.filter;
+    return this.#caption && Array.isArray(court) ? courtsNamed(court.map(String)) : courtsOf(this.#params);
   }
 
   #askFirst(place) {
@@ -138,7 +149,7 @@ class Search {
     const all = (answer.warnings ?? []).filter(({ field }) => !Object.hasOwn(this.#request.filter.$not ?? {}, field));
     all.push(...this.#maskedWarnings);
     // So do the courts, with a list to choose from.
-    const warnings = all.filter(({ field }) => field !== "court" || !this.#params.has("court"));
+    const warnings = all.filter(({ field }) => field !== "court" || !this.#courts.length);
     this.#listing.part("notices").append(...warnings.map((warning) => this.#warning(warning)));
     // Beside a warning, "0 filings match" would pass for a finding.
     if (this.#params.has("count") && (answer.hits.length || !all.length)) this.#counts = new Counts(this.#listing, this.#params, this.#request, answer);
@@ -232,7 +243,7 @@ class Search {
   /** A misspelt court matches nothing, which the hits of the other courts would hide. */
   async #noteEmptyCourts() {
     const { hits } = this.#last;
-    for (const court of courtsOf(this.#params)) {
+    for (const court of this.#courts) {
       const names = spellings(court);
       if (hits.some((hit) => [hit.fields.court].flat().some((name) => names.includes(name)))) continue;
       const alone = { ...this.#request, filter: { ...this.#request.filter, court: names }, limit: 1, elsewhere: false, receipt: false };
@@ -274,7 +285,7 @@ class Search {
   }
 
   #refusal(error) {
-    if (error.code !== "view_expired" || !this.#params.has("at")) return refusal(error, this.#params);
+    if (error.code !== "view_expired" || !this.#params.has("at")) return refusal(error, (error.code === "too_stale" && this.#link) || this.#params);
     return notice("error", "This link's hold has ended, so its search can't be repeated.");
   }
 }

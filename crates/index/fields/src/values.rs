@@ -42,6 +42,10 @@ impl<'a> SortKey<'a> {
         Self { start: start.into(), source: (start.len() < whole.len()).then_some((term, is_descending)) }
     }
 
+    pub fn of_number(number: u32) -> Self {
+        Self { start: number.to_be_bytes().into(), source: None }
+    }
+
     fn absent() -> Self {
         Self { start: [ABSENT].into(), source: None }
     }

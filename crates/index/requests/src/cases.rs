@@ -13,8 +13,10 @@ pub struct LookUp {
     pub filter: Arc<Filter>,
     pub same_revision: bool,
     pub roles: Arc<FieldRoles>,
-    /// One of a case's own citations must match this. Without it, the case's title must be like `name`.
+    /// One of a case's own citations must match this.
     pub citations: Option<Arc<Query>>,
+    /// Or else its title must match this. With neither, its title must be like `name`.
+    pub titles: Option<Arc<Query>>,
     pub name: Option<Arc<CaseName>>,
     /// The case must also match this, with its title and its own citations taken for the start of its text.
     pub required: Option<Arc<Query>>,
@@ -42,6 +44,8 @@ pub struct Case {
     pub year: Option<i16>,
     /// The first values of its field for citations.
     pub citations: Vec<String>,
+    /// The same for its titles, if it was sought by citation.
+    pub titles: Vec<String>,
 }
 
 impl Case {

@@ -61,6 +61,13 @@ pub struct PageWanted {
     pub collapse: Option<Collapse>,
 }
 
+impl PageWanted {
+    /// Documents that lack the field of a sort are in the fixed order of their ids, so a sort by this name gives that order.
+    pub const ORDER_OF_IDS: &str = "\0";
+    /// A sort by this name is by the selection's keyword scores, with the highest first.
+    pub const BEST_FIRST: &str = "\0score";
+}
+
 /// Narrows a page to the partition's first document of each group, counted from the start of the order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Collapse {

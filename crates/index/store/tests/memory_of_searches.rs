@@ -135,6 +135,7 @@ fn sorts_facets_groups_and_look_ups_take_little_memory_for_each_match() {
                 date: "filed".into(),
             }),
             citations,
+            titles: None,
             name: Some(Arc::new(name.clone())),
             required: None,
             most: 50,

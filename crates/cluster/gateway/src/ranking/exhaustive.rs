@@ -2,21 +2,19 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use tidemark_api::{ApiError, CollapseBy, Direction, SearchRequest};
+use tidemark_api::{ApiError, CollapseBy, Direction, Ranking, SearchRequest};
 use tidemark_core::{
     Commits,
     limits::{MAX_FIELDS_BYTES, MAX_VALUE_BYTES},
 };
-use tidemark_wire::shard::{FacetPart, Grouping, SortPlace};
+use tidemark_wire::shard::{FacetPart, Grouping, PageWanted, SortPlace};
 
+use super::legal::Reading;
 use crate::error::check_at_most;
 
 /// Each is a pass over the matches.
 const MAX_FACETS: usize = 16;
 const MAX_FACET_VALUES: usize = 1000;
-
-/// Documents that lack the field of a sort are in the fixed order of their ids, so a sort by this name gives that order.
-pub const ORDER_OF_IDS: &str = "\0";
 
 pub struct Exhaustive {
     pub total: bool,
@@ -28,6 +26,8 @@ pub struct Exhaustive {
     pub since: Option<Commits>,
     /// The last hit of the previous sorted page.
     pub after: Option<SortPlace>,
+    /// What is counted, if that is not what is ranked: a list that began with no count goes on as it began.
+    pub counted: Option<Reading>,
 }
 
 pub fn fields_to_collapse(collapse: CollapseBy) -> Result<Vec<String>, ApiError> {
@@ -52,7 +52,9 @@ impl Exhaustive {
             return Err(ApiError::invalid("`folded` needs `collapse`"));
         }
         if lists_by_filter || since.is_some() {
-            request.sort.get_or_insert_with(|| [(ORDER_OF_IDS.into(), Direction::Asc)].into());
+            let is_ranked = !lists_by_filter && request.ranking == Some(Ranking::Legal);
+            let order = if is_ranked { PageWanted::BEST_FIRST } else { PageWanted::ORDER_OF_IDS };
+            request.sort.get_or_insert_with(|| [(order.into(), Direction::Asc)].into());
         }
         if !request.total && !request.folded && request.facets.is_none() && request.sort.is_none() {
             return Ok(None);
@@ -68,7 +70,7 @@ impl Exhaustive {
         }
         let sort = request.sort.take().and_then(|mut fields| fields.pop_first());
         let SearchRequest { total, folded, .. } = *request;
-        Ok(Some(Box::new(Self { total, folded, facets, sort, since, after: None })))
+        Ok(Some(Box::new(Self { total, folded, facets, sort, since, after: None, counted: None })))
     }
 }
 

@@ -10,7 +10,9 @@ use std::{
 
 use tidemark_api::Reason;
 use tidemark_core::{DocKey, PerIndex};
-use tidemark_text::{Authorities, CaseName, Citing, Manner, Query, Sameness, Syntax, citations_in};
+use tidemark_text::{
+    Authorities, CaseName, Citing, Manner, Meaning, Query, Reference, Sameness, Syntax, citations_in,
+};
 use tidemark_wire::shard::Case;
 
 use super::{
@@ -21,29 +23,66 @@ use super::{
 /// A case has a handful of citations, but dozens of orders can share a page.
 const MOST_PARALLEL_CITATIONS: usize = 8;
 
+/// One query finds no more.
+const CITATIONS_IN_A_QUERY: usize = 32;
+
 const MOST_NAMED: usize = 5;
 /// A title may lack a small word of the name, or abbreviate one.
 const LIKENESS_OF_THE_NAME: f32 = 0.8;
 /// A title that is further behind is not listed.
 const LIKENESS_BEHIND_THE_BEST: f32 = 0.25;
 
+/// A search's text, as the keyword stage and the legal ranking take it.
+pub struct Reading {
+    pub query: Arc<Query>,
+    /// If the search asks for the legal ranking, and has words to rank by.
+    pub legal: Option<Box<Legal>>,
+}
+
+impl Reading {
+    pub fn new(text: &str, syntax: Syntax, query: Query, manner: Manner, is_legal: bool) -> Self {
+        let is_ranked = is_legal && !query.terms().is_empty();
+        Self {
+            legal: is_ranked.then(|| Box::new(Legal::of(text, syntax, &query, manner))),
+            query: query.into(),
+        }
+    }
+
+    /// As it is taken when it is counted, sorted or followed, if that differs.
+    pub fn as_meant(&self, text: &str, syntax: Syntax, manner: Manner, is_followed: bool) -> Option<Self> {
+        let Meaning { query, titles } = Meaning::of(text, syntax, &self.query, is_followed)?;
+        let mut meant = Self::new(text, syntax, query, manner, self.legal.is_some());
+        if let Some(legal) = &mut meant.legal {
+            (legal.titles, legal.lists_only_matches) = (titles.map(Arc::new), true);
+        }
+        Some(meant)
+    }
+}
+
 /// What the legal ranking reads in a search's text.
 #[derive(Default)]
 pub struct Legal {
     /// Finds one of the query's citations.
     pub cited: Option<Arc<Query>>,
+    /// Those that are of cases.
+    pub references: Vec<Reference>,
+    /// Finds the titles of the cases that it [means](Meaning) by their names alone.
+    pub titles: Option<Arc<Query>>,
+    /// It is read by its [`Meaning`], so its hits must be among those that it counts.
+    pub lists_only_matches: bool,
     pub citing: Citing,
     pub name: Option<CaseName>,
     pub has_operators: bool,
 }
 
 impl Legal {
-    pub fn of(text: &str, syntax: Syntax, query: &Query, manner: Manner) -> Self {
+    fn of(text: &str, syntax: Syntax, query: &Query, manner: Manner) -> Self {
         if syntax == Syntax::Plain {
             return Self { name: CaseName::find(text).filter(|name| name.is_marked), ..Self::default() };
         }
-        let Authorities { cited, citing, name, has_operators } = Authorities::read_as(text, query, manner);
-        Self { cited: cited.map(Arc::new), citing, name, has_operators }
+        let Authorities { cited, references, citing, name, has_operators } =
+            Authorities::read_as(text, query, manner);
+        Self { cited: cited.map(Arc::new), references, citing, name, has_operators, ..Self::default() }
     }
 
     /// Whether the query cites nothing and has no sure sign of a name, so that its hits' passages will likely be read.
@@ -53,23 +92,25 @@ impl Legal {
             && !self.name.as_ref().is_some_and(|name| name.is_marked)
     }
 
-    /// Finds the filings that cite these cases in a form that the query lacks. A query with operators says itself what to find.
-    pub fn parallel_query(&self, query: &Query, cases: &[Case]) -> Option<Query> {
-        query.citing_instead(&Vec::from_iter(self.parallel_citations(cases).take(MOST_PARALLEL_CITATIONS)))
+    /// Finds the filings that cite these cases in a form that the query lacks, and says if it leaves some forms out.
+    pub fn parallel_query(&self, query: &Query, cases: &[Case]) -> Option<(Query, bool)> {
+        let all = self.parallel_citations(cases);
+        let taken = &all[..all.len().min(MOST_PARALLEL_CITATIONS)];
+        Some((query.citing_instead(taken)?, taken.len() < all.len()))
     }
 
     /// The same for all those forms, however many they are.
     pub fn parallel_queries(&self, cases: &[Case]) -> Vec<Query> {
-        let all = Vec::from_iter(self.parallel_citations(cases));
-        all.chunks(MOST_PARALLEL_CITATIONS).filter_map(Query::of_citations).collect()
+        self.parallel_citations(cases).chunks(CITATIONS_IN_A_QUERY).filter_map(Query::of_citations).collect()
     }
 
-    fn parallel_citations<'a>(&'a self, cases: &'a [Case]) -> impl Iterator<Item = &'a str> {
-        self.cited.iter().filter(|_| !self.has_operators).flat_map(|cited| {
-            let mut seen = BTreeSet::new();
-            let all = cases.iter().flat_map(|case| &case.citations).flat_map(|value| citations_in(value));
-            all.filter(move |&citation| seen.insert(citation) && !cited.matches(citation))
-        })
+    /// A query with operators says itself what to find.
+    fn parallel_citations<'a>(&self, cases: &'a [Case]) -> Vec<&'a str> {
+        let mut seen = BTreeSet::new();
+        let values = cases.iter().filter(|_| !self.has_operators).flat_map(|case| &case.citations);
+        let is_in_query = |citation| self.cited.as_ref().is_some_and(|cited| cited.matches(citation));
+        let all = values.flat_map(|value| citations_in(value));
+        all.filter(|&citation| seen.insert(citation) && !is_in_query(citation)).collect()
     }
 }
 
@@ -92,7 +133,7 @@ pub fn named_cases(mut cases: Vec<Case>) -> Vec<(Reason, Case)> {
 fn base(reason: Option<Reason>) -> f32 {
     match reason {
         Some(Reason::CitedCase) => 8.0,
-        Some(Reason::NamedCase | Reason::SimilarName) => 6.0,
+        Some(Reason::NamedCase | Reason::SimilarName | Reason::NameDiffers) => 6.0,
         Some(Reason::HasCitation) => 4.0,
         Some(Reason::HasParallelCitation) => 2.0,
         None => 0.0,

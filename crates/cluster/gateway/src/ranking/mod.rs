@@ -10,9 +10,9 @@ mod plan;
 mod wordless;
 
 pub use cursor::{Cursors, Place};
-pub use exhaustive::{Commonest, Exhaustive, ORDER_OF_IDS};
+pub use exhaustive::{Commonest, Exhaustive};
 pub use fields::with_field_queries;
-pub use legal::{Legal, Tiers, named_cases};
+pub use legal::{Legal, Reading, Tiers, named_cases};
 pub use merge::{Merged, Order, Ranked, first_depth, likely_hits};
 pub use plan::{Plan, check_new_filter, check_timeout, checked_filter, parse_query, split_fields};
 pub use wordless::asks_for_everything;

@@ -16,7 +16,7 @@ use tidemark_wire::map::Settings;
 use super::{
     cursor::{Cursors, Place},
     exhaustive::{Exhaustive, fields_to_collapse},
-    legal::Legal,
+    legal::{Legal, Reading},
     merge::Order,
     wordless,
 };
@@ -44,6 +44,7 @@ pub struct Plan {
     /// What the hits' snippets and passages are made with, if the search wants either.
     pub snippets: Option<Arc<Query>>,
     pub shows_snippets: bool,
+    pub shows_passages: bool,
     /// The fields for each of whose values only the first hit is kept.
     pub collapse: Option<Vec<String>>,
     pub cursors: Cursors,
@@ -212,15 +213,27 @@ impl Plan {
             None => (None, Some((&vector, &tokens, candidates, exact))),
         };
         let fields = fielded.as_ref().map(|fielded| fielded.understood(""));
-        let cursors = Cursors::of_search(
-            cluster,
-            &(&query, fields, &filter, order, same_revision, is_legal, plurals, since, &collapse),
-        );
-        let query = query.map(Arc::new);
-        let read = request.text.as_deref().zip(query.as_deref());
-        let legal = read
-            .filter(|(_, query)| is_legal && !query.terms().is_empty())
-            .map(|(text, query)| Box::new(Legal::of(text, syntax, query, manner)));
+        let text = request.text.as_deref().unwrap_or_default();
+        let mut reading = query.map(|query| Reading::new(text, syntax, query, manner, is_legal));
+        let as_written = reading.as_ref().map(|reading| reading.query.clone());
+        let listing =
+            (&as_written, fields, &filter, order, same_revision, is_legal, plurals, since, &collapse);
+        let cursors_if = |is_meant: bool| Cursors::of_search(cluster, &(&listing, is_meant));
+        let mut cursors = cursors_if(false);
+        // A list goes on as it began, whichever of its pages are counted.
+        let began_as_meant = request.cursor.as_ref().map(|cursor| cursors.read::<()>(cursor).is_err());
+        let mut counted = None;
+        if let Some(written) =
+            reading.as_mut().filter(|_| exhaustive.is_some() || began_as_meant == Some(true))
+            && let Some(meant) = written.as_meant(text, syntax, manner, since.is_some())
+        {
+            match began_as_meant {
+                Some(false) => counted = Some(meant),
+                _ => (*written, cursors) = (meant, cursors_if(true)),
+            }
+        }
+        exhaustive.iter_mut().for_each(|exhaustive| exhaustive.counted = counted.take());
+        let (query, legal) = reading.map_or((None, None), |reading| (Some(reading.query), reading.legal));
         let resume = match (request.cursor, exhaustive.as_deref_mut()) {
             (None, _) => None,
             (Some(cursor), Some(Exhaustive { sort: Some(_), after, .. })) => {
@@ -249,7 +262,7 @@ impl Plan {
             tolerate_missing,
             ..Wanted::within(timeout)
         };
-        let mut snippets = (shows_snippets || passages.is_some()).then(|| query.clone().unwrap_or_default());
+        let mut snippets = (shows_snippets || passages.is_some()).then(|| as_written.unwrap_or_default());
         if request.elsewhere {
             snippets = snippets.map(|query| Arc::unwrap_or_clone(query).quoting_elsewhere().into());
         }
@@ -260,6 +273,7 @@ impl Plan {
             wanted,
             snippets,
             shows_snippets,
+            shows_passages: passages.is_some(),
             collapse,
             query,
             legal,

@@ -1,6 +1,7 @@
 //! Looks up the cases that a query cites or names, in the words of their own fields.
 
 use std::{
+    borrow::Cow,
     cmp::{Ordering, Reverse},
     collections::BinaryHeap,
 };
@@ -20,7 +21,7 @@ use crate::{
 };
 
 /// A filing's fields may take 64 KiB, and a reply lists up to 2,000 filings.
-const MOST_CITATION_BYTES: usize = 512;
+const MOST_FIELD_BYTES: usize = 512;
 /// Twice the most that a reply lists, which is nearly always enough.
 const FIRST_LOT: usize = 1 << 12;
 
@@ -107,23 +108,33 @@ impl Store {
                 new: request.since.map(|since| reader.new_since(since, stop)).transpose()?,
                 reply: LookedUp::default(),
             };
-            match (&request.citations, &request.name) {
-                (Some(citations), _) => search.by_citation(citations)?,
-                (None, Some(name)) => search.by_name(name)?,
-                (None, None) => {}
+            match (&request.citations, &request.titles, &request.name) {
+                (Some(citations), ..) => search.by_field(&request.roles.citation, citations)?,
+                (None, Some(titles), _) => search.by_field(&request.roles.title, titles)?,
+                (None, None, Some(name)) => search.by_name(name)?,
+                (None, None, None) => {}
             }
             Ok(search.reply)
         })
     }
 }
 
+fn first_values(values: Vec<Cow<'_, str>>) -> Vec<String> {
+    let mut bytes = 0;
+    let kept = values.into_iter().take_while(|value| {
+        bytes += value.len() + 1;
+        bytes <= MOST_FIELD_BYTES
+    });
+    kept.map(Into::into).collect()
+}
+
 impl<'a> Search<'a> {
-    fn by_citation(&mut self, citations: &Query) -> Result<(), Halt> {
+    fn by_field(&mut self, field: &str, query: &Query) -> Result<(), Halt> {
         let LookUp { roles, name, .. } = self.request;
         let mut values = Vec::new();
         for (place, segment) in self.segments.iter().enumerate() {
-            if let Some(words) = segment.format.fields.words(&roles.citation, &|| check(self.stop))? {
-                values.push((place, words.matching(citations, &|| check(self.stop))?, words));
+            if let Some(words) = segment.format.fields.words(field, &|| check(self.stop))? {
+                values.push((place, words.matching(query, &|| check(self.stop))?, words));
             }
         }
         self.list_in_lots(|search, lot| {
@@ -195,7 +206,14 @@ impl<'a> Search<'a> {
         let standing = self.reader.standing(segment.ordinal(row), self.request.same_revision);
         let Some((key, lacking)) = standing else { return Ok(None) };
         let words = segment.format.text.length(row);
-        let case = Case { key, words, likeness: Likeness::default(), year: None, citations: Vec::new() };
+        let case = Case {
+            key,
+            words,
+            likeness: Likeness::default(),
+            year: None,
+            citations: Vec::new(),
+            titles: Vec::new(),
+        };
         Ok(Some(Found { segment, row, case, lacking }))
     }
 
@@ -238,12 +256,10 @@ impl<'a> Search<'a> {
             if !self.meets_operators(segment, row, || [&titles[..], &citations].concat().join(", "))? {
                 continue;
             }
-            let mut bytes = 0;
-            let kept = citations.into_iter().take_while(|value| {
-                bytes += value.len() + 1;
-                bytes <= MOST_CITATION_BYTES
-            });
-            case.citations = kept.map(Into::into).collect();
+            case.citations = first_values(citations);
+            if self.request.citations.is_some() {
+                case.titles = first_values(titles);
+            }
             case.year = year_of(&dates);
             match is_eligible {
                 true => self.reply.cases.push(case),

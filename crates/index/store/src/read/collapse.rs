@@ -11,10 +11,10 @@ use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, fast::FixedState};
 use tidemark_core::DocKey;
 use tidemark_fields::{Ranks, SortKey};
-use tidemark_requests::{Collapse, Group, Grouping, PageWanted};
+use tidemark_requests::{Collapse, Group, Grouping};
 use tidemark_segment::Stopped;
 
-use super::count::{Part, ROWS_BETWEEN_CHECKS, lots};
+use super::count::{Order, Part, ROWS_BETWEEN_CHECKS, lots};
 use crate::view::check;
 
 /// Under a millisecond of work.
@@ -126,18 +126,18 @@ impl Collapsed {
     pub fn of(
         parts: &[Part<'_>],
         new: Option<&FixedBitSet>,
-        order: &PageWanted,
+        order: &Order<'_>,
         Collapse { grouping, only }: &Collapse,
         lot: usize,
         stop: &dyn Fn() -> bool,
     ) -> Result<Self, Stopped> {
         let mut firsts = BTreeMap::<Group, (bool, SortKey<'_>, DocKey, usize, usize)>::new();
         let mut left = Vec::from_iter(parts.iter().map(|(_, rows)| FixedBitSet::with_capacity(rows.len())));
-        for (part, segment, rows) in lots(parts, grouping.fields.iter().chain([&order.field]).collect(), lot)
+        for (part, segment, rows) in
+            lots(parts, grouping.fields.iter().chain([&order.page.field]).collect(), lot)
         {
             let fields = &segment.format.fields;
-            let Ranks { keys, of_row: ranks } =
-                fields.ranks(&order.field, order.is_descending, &rows, &|| check(stop))?;
+            let Ranks { keys, of_row: ranks } = order.ranks(segment, &rows, stop)?;
             let least =
                 grouping.fields.iter().map(|field| fields.least_values(field, &rows, &|| check(stop)));
             let columns = least.collect::<Result<Vec<_>, _>>()?;

@@ -1,11 +1,14 @@
 //! A partition's share of a search's total, facets and sorted page.
 
+mod order;
+
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
 
 use fixedbitset::FixedBitSet;
+pub(super) use order::Order;
 use tidemark_core::{Condition, DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{
@@ -113,7 +116,8 @@ impl Store {
             let page = request
                 .page
                 .as_ref()
-                .map(|wanted| page_with_groups(reader, &parts, since, wanted, self.lot(), stop));
+                .map(|page| Order { page, keyword: request.selection.keyword.as_ref() })
+                .map(|order| page_with_groups(reader, &parts, since, &order, self.lot(), stop));
             let (page, groups) = page.transpose()?.unwrap_or_default();
             let facets = request.facets.iter().map(facet).collect::<Result<_, _>>()?;
             let (total, gaps) = (selected.count() as u64, reader.oldest_gaps(request.gaps)?);
@@ -244,19 +248,20 @@ fn page_with_groups<'a>(
     reader: &Reader<'_>,
     parts: &[Part<'a>],
     since: Option<&Since>,
-    wanted: &PageWanted,
+    order: &Order<'_>,
     lot: usize,
     stop: &dyn Fn() -> bool,
 ) -> Result<(Page<'a>, PageGroups), Stopped> {
-    let Some(collapse) = &wanted.collapse else { return Ok((page(parts, wanted, lot, stop)?, Vec::new())) };
+    let wanted = order.page;
+    let Some(collapse) = &wanted.collapse else { return Ok((page(parts, order, lot, stop)?, Vec::new())) };
     let since = since.filter(|since| since.renewed != Further::default());
     let new = since.map(|since| reader.new_since(since.commits, stop)).transpose()?;
     let mut best = Vec::new();
     for share in Shares::of(parts, collapse, lot, stop)?.rows(parts) {
         let segments = || parts.iter().map(|part| part.0);
         let share = Vec::from_iter(segments().zip(&share));
-        let collapsed = Collapsed::of(&share, new.as_ref(), wanted, collapse, lot, stop)?;
-        let page = page(&Vec::from_iter(segments().zip(&collapsed.rows)), wanted, lot, stop)?;
+        let collapsed = Collapsed::of(&share, new.as_ref(), order, collapse, lot, stop)?;
+        let page = page(&Vec::from_iter(segments().zip(&collapsed.rows)), order, lot, stop)?;
         let groups = collapsed.groups_of(page.iter().map(|place| place.1));
         best.extend(page.into_iter().zip(groups));
         best.sort();
@@ -267,14 +272,14 @@ fn page_with_groups<'a>(
 
 fn page<'a>(
     parts: &[(&'a Segment<KeywordFormat>, &FixedBitSet)],
-    wanted: &PageWanted,
+    order: &Order<'_>,
     lot: usize,
     stop: &dyn Fn() -> bool,
 ) -> Result<Page<'a>, Stopped> {
+    let wanted = order.page;
     let (mut page, limit) = (Vec::new(), wanted.limit as usize);
     for (_, segment, rows) in lots(parts, vec![&wanted.field], lot) {
-        let Ranks { keys, of_row } =
-            segment.format.fields.ranks(&wanted.field, wanted.is_descending, &rows, &|| check(stop))?;
+        let Ranks { keys, of_row } = order.ranks(segment, &rows, stop)?;
         // The first rank that is wanted, and the last key that was given if the previous page ended within it.
         let find = |value: &[u8]| keys.binary_search_by(|other| other.bytes().as_ref().cmp(value));
         let start = wanted.after.as_ref().map_or((0, None), |(value, key)| match find(value) {

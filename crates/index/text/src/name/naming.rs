@@ -19,7 +19,7 @@ const DIVISIONS: &str = "amend amendment appendix art article ch chapter class c
 /// These tell nothing of what a question is about. `will` is not among them, since it may be a testament.
 const EMPTY_WORDS: &str = "a about after all also am an and any are as at be because been before being between both but by can \
     cannot cf could d did didn do does doesn doing don during each eg either for from had has have having he her him his how i \
-    if in into is isn it its ll m may me might must my no nor not of on or other our re s see shall she should so some such t \
+    if in into is isn it its ll m may me might must my no nor not of on or other our s see shall she should so some such t \
     than that the their them then there these they this those to under until upon v ve versus vs was we were what when where \
     whether which while who whom whose why with within without would you your";
 
@@ -81,7 +81,7 @@ impl<'a> Spoken<'a> {
 
     /// No name goes on past such a sign.
     fn begins_anew(&self) -> bool {
-        self.gap.contains([';', ':', '"', '“', '”', '(', ')', '{', '}', '?', '|', '%'])
+        self.gap.contains([';', ':', '"', '“', '”', '(', ')', '?', '|', '%'])
     }
 }
 
@@ -116,8 +116,13 @@ fn party_length<'a>(text: &str, side: impl Iterator<Item = (&'a Spoken<'a>, bool
     let goes_on = |word: &&&Spoken<'_>| {
         word.is_small() || (!word.is_empty_word(text) && (word.has_capital() || !side[nearest].has_capital()))
     };
-    let is_initial = |word: &&&Spoken<'_>| word.raw.len() == 1 && text[word.place.end..].starts_with('.');
-    let further = side[nearest + 1..].iter().take_while(|word| goes_on(word) || is_initial(word)).count();
+    let is_initial = |word: &&&Spoken<'_>| {
+        (word.raw.len() == 1 || word.raw == "No") && text[word.place.end..].starts_with('.')
+    };
+    let further = side[nearest + 1..]
+        .iter()
+        .take_while(|word| goes_on(word) || is_initial(word) || word.gap == "-")
+        .count();
     let whole = &side[..=nearest + further];
     whole.len() - whole.iter().rev().take_while(|word| word.is_small()).count()
 }
@@ -192,7 +197,7 @@ impl Naming {
         let is_title = first.place.start == first.gap.len()
             && words.len() <= MOST_UNMARKED_WORDS
             && text.contains(char::is_lowercase)
-            && words.iter().all(|word| word.has_capital() || word.is_small())
+            && words.iter().all(|word| word.has_capital() || word.is_small() || word.gap == "-")
             && (first.raw == "The" || ["Case", "Cases"].contains(&last.raw));
         let told = &words[usize::from(first.raw == "The" && words.len() > 2)..];
         let form = Form::Title(told.iter().map(|word| word.text.clone()).collect());
@@ -201,19 +206,20 @@ impl Naming {
 
     /// Whether a case with this title may be the one that is named.
     ///
-    /// Courts shorten names, and turn them round on appeal. So it is enough that each party which says who it is has a
+    /// Courts shorten names, and turn them round on appeal. So it is enough that each party has a
     /// telling word of one of the title's, in any spelling. `Smith v. Arizona` is still not `Miranda v. Arizona`.
     pub fn may_be(&self, title: &str) -> bool {
         let words = Spoken::all_of(title);
         let sides = Vec::from_iter(words.split(Spoken::is_versus).map(party));
-        let own = match &self.form {
-            Form::Versus(first, second) => vec![first, second],
-            Form::Matter(party) => vec![party],
+        match (&self.form, &sides[..]) {
             // A group of cases is often reported under the name of its first.
-            Form::Title(_) => return true,
-        };
-        let told = Vec::from_iter(own.into_iter().filter(|party| party.is_told()));
-        let had = told.iter().filter(|party| sides.iter().any(|side| party.resembles(side))).count();
-        had >= told.len().min(sides.iter().filter(|side| side.is_told()).count())
+            (Form::Title(_), _) => true,
+            (Form::Matter(party), _) => sides.iter().any(|side| party.may_be(side)),
+            (Form::Versus(first, second), [only]) => first.may_be(only) || second.may_be(only),
+            (Form::Versus(first, second), _) => sides.windows(2).any(|pair| {
+                let are_parties = |one: &Party, other: &Party| first.may_be(one) && second.may_be(other);
+                are_parties(&pair[0], &pair[1]) || are_parties(&pair[1], &pair[0])
+            }),
+        }
     }
 }

@@ -130,20 +130,20 @@ impl Party {
         Some(String::from_iter(words.filter_map(|word| word.chars().next()))).filter(|it| it.len() >= 3)
     }
 
-    /// Whether it says who it is, unlike `Railroad Co.` and `State`.
-    pub fn is_told(&self) -> bool {
-        self.has(Kind::Telling) || self.has(Kind::Government)
+    /// Whether the two may be one, as `Erie R. Co.` and `Railroad Co.` may.
+    pub fn may_be(&self, other: &Self) -> bool {
+        self.is_within(other) || other.is_within(self)
     }
 
-    /// Whether the two share what tells them.
-    pub fn resembles(&self, other: &Self) -> bool {
-        let telling = |party: &Self| {
-            let words = party.0.iter().filter(|word| matches!(word.kind, Kind::Telling | Kind::Government));
-            Vec::from_iter(words.cloned().chain(party.initials().map(|it| PartyWord::unlisted(&it))))
-        };
-        let shares = |one: &Self, other: &Self| {
-            telling(one).iter().any(|own| telling(other).iter().chain(&other.0).any(|it| own.resembles(it)))
-        };
-        shares(self, other) || shares(other, self)
+    fn is_within(&self, other: &Self) -> bool {
+        let words = self.0.iter().filter(|word| matches!(word.kind, Kind::Telling | Kind::Government));
+        let telling = Vec::from_iter(words.cloned());
+        let is_had = |own: &PartyWord| other.0.iter().any(|word| own.resembles(word));
+        let letters = self.0.iter().filter(|word| word.spellings[0].len() <= 2).count();
+        // Nothing tells who `B. & O. R. Co.` or `Same` is.
+        let is_unknown = letters > 1 || (telling.is_empty() && self.0.len() <= 1);
+        is_unknown
+            || if telling.is_empty() { &self.0 } else { &telling }.iter().any(is_had)
+            || self.initials().is_some_and(|initials| is_had(&PartyWord::unlisted(&initials)))
     }
 }

@@ -12,7 +12,8 @@ use serde_json::Value;
 use tidemark_client::{
     Client, ClientOptions,
     api::{
-        CollapseBy, Direction, Hit, Ranking, Reason, SearchRequest, SearchResponse, Session, Stages, Syntax,
+        CollapseBy, Direction, Hit, Passage, Ranking, Reason, SearchRequest, SearchResponse, Session, Stages,
+        Syntax,
     },
 };
 use tidemark_core::{Commits, Filter, Index, limits::MAX_CANDIDATES};
@@ -179,6 +180,7 @@ fn describe(reason: Reason) -> &'static str {
         Reason::CitedCase => "the cited case",
         Reason::NamedCase => "the named case",
         Reason::SimilarName => "a similar name",
+        Reason::NameDiffers => "has the citation, under another name",
         Reason::HasCitation => "has the citation",
         Reason::HasParallelCitation => "has a parallel citation",
     }
@@ -264,12 +266,18 @@ fn quotations(hit: &Hit) -> Vec<String> {
     let Some(passages) = &hit.passages else {
         return hit.snippet.iter().map(|snippet| line(&snippet.text)).collect();
     };
-    let quoted = passages.iter().map(|passage| match (&passage.page, &passage.last_page) {
-        (Some(page), Some(last)) => format!("[at {page}-{last}] {}", line(&passage.text)),
-        (Some(page), None) => format!("[at {page}] {}", line(&passage.text)),
-        (None, _) => format!("[no page] {}", line(&passage.text)),
-    });
-    quoted.collect()
+    passages.iter().map(|passage| format!("[{}] {}", source(passage), line(&passage.text))).collect()
+}
+
+/// Such as `dissent, 128 S. Ct. 2783, at 2827`.
+fn source(passage: &Passage) -> String {
+    let part = passage.part.flatten().map(|part| part.to_string());
+    let pages = match (&passage.page, &passage.last_page) {
+        (Some(page), Some(last)) => format!("at {page}-{last}"),
+        (Some(page), None) => format!("at {page}"),
+        (None, _) => "no page".into(),
+    };
+    Vec::from_iter([part, passage.reporter.clone().flatten(), Some(pages)].into_iter().flatten()).join(", ")
 }
 
 pub fn stages(stages: &Stages) -> String {

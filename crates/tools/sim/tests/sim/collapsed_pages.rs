@@ -24,11 +24,19 @@ async fn no_page_takes_more_than_a_few_rounds() {
     }));
     let session = client.write(Index::Keyword, ops.into()).await.unwrap().session;
     cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.speed(shard).set_search_time(ROUND));
-    let mut most_rounds = [0; 2];
-    for (sort, most) in [json!(null), json!({"number": "asc"})].iter().zip(&mut most_rounds) {
+    let orders = [
+        json!({}),
+        json!({"ranking": "legal"}),
+        json!({"sort": {"number": "asc"}}),
+        json!({"since": "0.0.0"}),
+        json!({"since": "0.0.0", "ranking": "legal"}),
+    ];
+    let mut most_rounds = [0; 5];
+    for (order, most) in orders.iter().zip(&mut most_rounds) {
         let mut request = json!({
-            "text": "escheat", "collapse": "docket", "sort": sort, "limit": 1, "total": true, "folded": true, "session": session,
+            "text": "escheat", "collapse": "docket", "limit": 1, "total": true, "folded": true, "session": session,
         });
+        request.as_object_mut().unwrap().extend(order.as_object().unwrap().clone());
         for _ in 0..DOCKETS {
             let began = Instant::now();
             let page = client.search(from_value(request.clone()).unwrap()).await.unwrap();
@@ -38,5 +46,5 @@ async fn no_page_takes_more_than_a_few_rounds() {
         }
         assert!(request["cursor"].is_null());
     }
-    assert!(matches!(most_rounds, [1..=8, 1..=11]), "{most_rounds:?}");
+    assert!(matches!(most_rounds, [1..=8, 1..=10, 1..=11, 1..=11, 1..=11]), "{most_rounds:?}");
 }

@@ -8,18 +8,20 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Direction, SearchResponse};
-use tidemark_core::{Commits, Filter, Index, PerIndex, View, limits::MAX_VALUE_BYTES};
+use tidemark_core::{Commits, Index, PerIndex, View, limits::MAX_VALUE_BYTES};
+use tidemark_text::Query;
 use tidemark_wire::shard::{
     Count, Counted, FacetPart, FacetWanted, Further, Gather, PageWanted, Selection, Since, SortPlace,
 };
 
 use super::{
     attempt::{Attempt, answer},
+    legal::LegalAttempt,
     roles::Applied,
     since::voids_since,
 };
 use crate::{
-    ranking::{Commonest, Exhaustive, Place, Ranked},
+    ranking::{Commonest, Exhaustive, Place, Ranked, Reading},
     staleness::Evidence,
     view::Failure,
 };
@@ -38,9 +40,13 @@ impl Attempt<'_> {
 
         let fields = wanted.facets.as_deref().unwrap_or_default();
         let from_start = |field: &String| FacetWanted { field: field.clone(), from: String::new() };
-        let applied = self.apply_roles().await?;
-        let filter = applied.filter.clone();
-        let gather = Gather { view, filter: filter.clone(), ..gather };
+        let mut applied = self.apply_roles().await?;
+        let mut gather = Gather { view, filter: applied.filter.clone(), ..gather };
+        if let Some(Reading { query, legal }) = &wanted.counted {
+            gather.keyword = Some(self.stage_of(Query::clone(query)).await?);
+            applied.legal =
+                applied.legal.zip(legal.as_deref()).map(|(own, legal)| LegalAttempt { legal, ..own });
+        }
         let mut count = Count {
             selection: self.selection(wanted, &applied, &gather).await?,
             facets: fields.iter().map(from_start).collect(),
@@ -79,7 +85,7 @@ impl Attempt<'_> {
         let facets = self.facets(count, take_facets(&mut replies)).await?;
         let total = wanted.total.then(|| replies.iter().map(|reply| reply.total).sum());
         let mut response = match wanted.sort {
-            Some(_) => self.sorted_page(view, &filter, (places, listed_in), replies, evidence).await?,
+            Some(_) => self.sorted_page(view, &applied, (places, listed_in), replies, evidence).await?,
             None => self.run_in(std::future::ready(Ok(view))).await?,
         };
         (response.total, response.folded) = (total, folded);
@@ -161,7 +167,7 @@ impl Attempt<'_> {
     async fn sorted_page(
         &self,
         view: View,
-        filter: &Filter,
+        applied: &Applied<'_>,
         (mut places, listed_in): (Vec<SortPlace>, View),
         replies: Vec<Counted>,
         mut evidence: Evidence,
@@ -176,7 +182,8 @@ impl Attempt<'_> {
             .then(|| plan.cursors.write(&(Place { view: listed_in, offset: 0 }, &places[plan.limit - 1])));
         let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(|(_, key)| Ranked::of(key)));
         let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
-        let warnings = self.warnings(view, filter, &hits).await;
+        let mut warnings = self.warnings(view, &applied.filter, &hits).await;
+        warnings.extend(self.about_citations(view, applied.legal.as_ref(), &[]).await?);
         let stages = pin.stages(&evidence, &Index::ALL).await?;
         Ok(SearchResponse { cursor, warnings, ..answer(hits, stages, view) })
     }

@@ -1,10 +1,11 @@
 //! Searching: shedding, the query's vectors, the plan, attempts until one has an answer, and the receipt.
 
 mod attempt;
+mod citations;
 mod collapse;
 mod exhaustive;
 mod legal;
-mod legal_news;
+mod legal_lists;
 mod roles;
 mod signature;
 mod since;

@@ -4,10 +4,14 @@ use std::sync::Arc;
 
 use tidemark_api::Warning;
 use tidemark_core::{Commits, Filter};
+use tidemark_text::Query;
 use tokio::time::Instant;
 
 use super::{attempt::Attempt, legal::LegalAttempt, since};
-use crate::{ranking::with_field_queries, view::Failure};
+use crate::{
+    ranking::with_field_queries,
+    view::{Failure, Seen},
+};
 
 /// What a search does at its commits.
 pub(super) struct Applied<'a> {
@@ -25,17 +29,8 @@ impl<'a> Attempt<'a> {
         if plan.legal.is_none() && plan.field_queries.is_empty() {
             return Ok(applied);
         }
-        let commit = self.pin.at.keyword;
-        // A shard can report a commit that was made after the pin's barrier began, and the roles may have changed in it.
-        let mut seen = self.views.barriers.seen();
-        let seen = loop {
-            if let Some(seen) = seen.filter(|seen| seen.newest.keyword.commit >= commit) {
-                break seen;
-            }
-            let patience = plan.wanted.deadline.saturating_duration_since(Instant::now());
-            seen = Some(Box::pin(self.views.pass_within(patience)).await?);
-        };
-        let roles = seen.terms.ranking.roles_at(commit);
+        let seen = self.seen_through_pin().await?;
+        let roles = seen.terms.ranking.roles_at(self.pin.at.keyword);
         let since = plan.exhaustive.as_ref().and_then(|it| it.since).filter(|&it| it != Commits::default());
         let earlier = since.map_or(roles, |since| seen.terms.ranking.roles_at(since.keyword));
         applied.legal = plan.legal.as_deref().map(|legal| LegalAttempt {
@@ -52,5 +47,29 @@ impl<'a> Attempt<'a> {
             applied.warning = has_new_fields.then(since::new_fields);
         }
         Ok(applied)
+    }
+
+    /// What the hits' snippets and passages are made with. The pin must have passed its barrier.
+    pub(super) async fn snippets(&self) -> Result<Option<Arc<Query>>, Failure> {
+        let Some(query) = self.plan.snippets.as_deref().filter(|_| self.plan.shows_passages) else {
+            return Ok(self.plan.snippets.clone());
+        };
+        let seen = self.seen_through_pin().await?;
+        let field = &seen.terms.ranking.roles_at(self.pin.at.keyword).citation;
+        Ok(Some(Arc::new(query.clone().with_citations_in(field))))
+    }
+
+    /// What a barrier has seen of the pinned keyword commit, or of a later one.
+    async fn seen_through_pin(&self) -> Result<Arc<Seen>, Failure> {
+        let commit = self.pin.at.keyword;
+        // A shard can report a commit that was made after the pin's barrier began, and the roles may have changed in it.
+        let mut seen = self.views.barriers.seen();
+        loop {
+            if let Some(seen) = seen.filter(|seen| seen.newest.keyword.commit >= commit) {
+                return Ok(seen);
+            }
+            let patience = self.plan.wanted.deadline.saturating_duration_since(Instant::now());
+            seen = Some(Box::pin(self.views.pass_within(patience)).await?);
+        }
     }
 }

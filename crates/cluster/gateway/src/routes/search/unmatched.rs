@@ -24,7 +24,7 @@ use super::{
     attempt::Attempt,
     unproved::{has_parts, unproved_parts},
 };
-use crate::{ranking::ORDER_OF_IDS, view::Failure};
+use crate::view::Failure;
 
 /// The answer is ready, and waits no longer than this for its warnings.
 const MOST_TIME: Duration = Duration::from_secs(2);
@@ -139,7 +139,10 @@ impl Attempt<'_> {
     fn unseen_fields(&self, hits: &[Hit]) -> BTreeSet<&String> {
         let sort = self.plan.exhaustive.iter().flat_map(|wanted| &wanted.sort).map(|(field, _)| field);
         let grouped = self.plan.collapse.iter().filter_map(|fields| fields.first());
-        let mut fields = BTreeSet::from_iter(sort.filter(|&field| field != ORDER_OF_IDS).chain(grouped));
+        let mut fields = BTreeSet::from_iter(
+            sort.filter(|&field| ![PageWanted::ORDER_OF_IDS, PageWanted::BEST_FIRST].contains(&&**field))
+                .chain(grouped),
+        );
         fields.retain(|&field| {
             hits.first().is_some_and(|hit| !Filter::read_fields(hit.fields.json()).contains_key(field))
         });
@@ -242,7 +245,7 @@ impl Attempt<'_> {
     /// The values that a few filings have, by field.
     async fn sample_fields(&self, view: View) -> Result<BTreeMap<String, BTreeSet<String>>, Failure> {
         let page = PageWanted {
-            field: ORDER_OF_IDS.into(),
+            field: PageWanted::ORDER_OF_IDS.into(),
             is_descending: false,
             after: None,
             limit: SAMPLE_FILINGS,

@@ -14,12 +14,7 @@ use super::{
 use crate::{
     Condition, Pattern, Query, Syntax, TermId,
     name::Spoken,
-    query::{
-        lexer::Token,
-        reading::{self, Reading},
-        terms::Terms,
-        written_words,
-    },
+    query::{lexer::Token, reading, terms::Terms, written_words},
 };
 
 /// From the first telling word of a name's second party to the volume of its citation.
@@ -40,13 +35,19 @@ impl Meaning {
         if query.binds || (syntax == Syntax::Plain && !is_followed) {
             return None;
         }
-        let (Mentions { words, references, names }, cases) = match syntax {
-            Syntax::Legal => read_cases(text)?,
+        let tokens = match syntax {
+            Syntax::Legal => reading::read(text, Terms::default()).ok()?.tokens,
+            Syntax::Plain => Vec::new(),
+        };
+        let citations = Vec::from_iter(tokens.iter().flat_map(|(_, token)| super::unquoted_citations(token)));
+        let mentions = match syntax {
+            Syntax::Legal => Mentions::of(text, &Vec::from_iter(citations.iter().map(|it| it.place.clone()))),
             Syntax::Plain => {
-                let words = Spoken::all_of(text);
-                (Mentions { words, references: Vec::new(), names: Vec::new() }, Vec::new())
+                Mentions { words: Spoken::all_of(text), references: Vec::new(), names: Vec::new() }
             }
         };
+        let cases = places_of_cases(text, &tokens, &mentions);
+        let Mentions { words, references, names } = &mentions;
         if cases.is_empty() && !is_followed {
             return None;
         }
@@ -58,6 +59,12 @@ impl Meaning {
             return None;
         }
         let mut items = query.items_without(&query.idle_terms(text, &idle));
+        for citation in citations
+            .iter()
+            .filter(|it| mentions.all_names().any(|name| name.place.contains(&it.place.start)))
+        {
+            items.retain(|item| !matches!(item, Condition::Has(pattern) if *pattern == citation.pattern));
+        }
         let mut meant = Query { binds: others.is_empty(), ..query.clone() };
         let mut patterns = NamePatterns::new(&mut meant.terms);
         items.extend(names.iter().map(|name| Condition::Has(patterns.name(name, false))));
@@ -75,15 +82,11 @@ impl Meaning {
     }
 }
 
-/// What the text mentions, and the places of its cases with all that goes with them.
-fn read_cases(text: &str) -> Option<(Mentions<'_>, Vec<Range<usize>>)> {
-    let Reading { tokens, .. } = reading::read(text, Terms::default()).ok()?;
-    let citations = tokens.iter().flat_map(|(_, token)| super::unquoted_citations(token));
-    let mentions = Mentions::of(text, &Vec::from_iter(citations.map(|phrase| phrase.place.clone())));
-    let Mentions { words, references, names } = &mentions;
-    let named = names.iter().chain(references.iter().flat_map(|it| &it.name));
-    let mut places = Vec::from_iter(named.map(|name| name.place.clone()));
-    for (_, token) in &tokens {
+/// The places of the text's cases, with all that goes with them.
+fn places_of_cases(text: &str, tokens: &[(usize, Token)], mentions: &Mentions<'_>) -> Vec<Range<usize>> {
+    let Mentions { words, references, .. } = mentions;
+    let mut places = Vec::from_iter(mentions.all_names().map(|name| name.place.clone()));
+    for (_, token) in tokens {
         let Token::Cited(cited) = token else { continue };
         if references.iter().any(|reference| cited.place.contains(&reference.place.start)) {
             // A short name goes with it too, as in `Miranda, 384 U.S. 436`.
@@ -93,7 +96,7 @@ fn read_cases(text: &str) -> Option<(Mentions<'_>, Vec<Range<usize>>)> {
             places.push(short_name.map_or(cited.place.start, |word| word.place.start)..cited.place.end);
         }
     }
-    Some((mentions, places))
+    places
 }
 
 /// That a text names the case of these parallel citations, and not a namesake in another volume of their reporters.

@@ -79,6 +79,12 @@ impl<'t> NamePatterns<'t> {
     /// For each way to write the party, its slots from the `v.` outwards.
     fn party(&mut self, party: &Party, is_first: bool, is_other_telling: bool) -> Vec<Vec<Slot>> {
         let mut words = Vec::from_iter(&party.0);
+        // Texts shorten `Board of Education of School District No. 1`, and keep its beginning.
+        let beginning = (is_other_telling
+            && words.len() > 2
+            && !party.has(Kind::Telling)
+            && words[0].kind == Kind::Common)
+            .then(|| self.party(&Party(party.0[..2].to_vec()), is_first, is_other_telling));
         if is_first {
             words.reverse();
         }
@@ -95,7 +101,7 @@ impl<'t> NamePatterns<'t> {
         };
         let near = vec![self.slot(&fillers, false); MOST_FILLERS];
         let between = self.slot(&spellings_of(&[Kind::Link, Kind::Ending]), false);
-        let mut all = Vec::new();
+        let mut all = beginning.unwrap_or_default();
         for telling in tellings(&words, is_other_telling) {
             let mut slots = near.clone();
             for (word, is_needed) in telling {

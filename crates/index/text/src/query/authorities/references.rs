@@ -44,19 +44,32 @@ fn is_of_a_case(citation: &str) -> bool {
 }
 
 impl<'a> Mentions<'a> {
+    pub fn all_names(&self) -> impl Iterator<Item = &Naming> {
+        self.names.iter().chain(self.references.iter().flat_map(|reference| &reference.name))
+    }
+
     /// `citations` are the places of the text's citations of any kind, in order.
     pub fn of(text: &'a str, citations: &[Range<usize>]) -> Self {
         let words = Spoken::all_of(text);
-        let is_cited = |word: &Spoken<'_>| citations.iter().any(|place| place.contains(&word.place.start));
+        // The `No. 1` of `School District No. 1` is no docket.
+        let is_of_a_party = |place: &&Range<usize>| {
+            text[place.start..].starts_with("No. ")
+                && !text[..place.start].trim_end_matches([' ', '{']).ends_with(',')
+        };
+        let apart = Vec::from_iter(citations.iter().filter(|place| !is_of_a_party(place)));
+        let is_cited = |word: &Spoken<'_>| apart.iter().any(|place| place.contains(&word.place.start));
         let mut names = Vec::from_iter(words.split(is_cited).flat_map(|words| Naming::all_in(text, words)));
         let mut references = Vec::<Reference>::new();
         for place in citations.iter().filter(|&place| is_of_a_case(&text[place.clone()])) {
             let citation = &text[place.clone()];
             let Some(query) = Query::of_citations(&[citation]) else { continue };
-            // Only signs and further pages stand between a name and its citations.
+            // Only signs, further pages and the ends of a party stand between a name and its citations.
             let leads_here = |end: usize| {
-                text.get(end..place.start)
-                    .is_some_and(|gap| !gap.contains(|it: char| it.is_alphabetic() || it == ';'))
+                text.get(end..place.start).is_some_and(|gap| {
+                    let mut words = gap.split(|it: char| !it.is_alphabetic());
+                    !gap.contains(';')
+                        && words.all(|word| ["", "c", "et", "al", "ux", "No", "Ltd", "Inc"].contains(&word))
+                })
             };
             let name = match names.iter().position(|name| leads_here(name.place.end)) {
                 Some(own) => Some(names.remove(own)),
