@@ -30,8 +30,6 @@ pub struct Erasure {
     /// The ids of up to 100 of them.
     #[serde(default)]
     pub withheld_ids: Vec<String>,
-    #[serde(skip)]
-    pub spared: Vec<String>,
     /// Every node, as it answered just now. Empty until the phase is `cleaning`.
     pub nodes: Vec<ErasureNode>,
 }

@@ -31,7 +31,7 @@ impl Secret {
         filings::id(self.0)
     }
 
-    pub(crate) fn word(self) -> String {
+    pub fn word(self) -> String {
         format!("informant{}x", self.0)
     }
 

@@ -162,7 +162,6 @@ impl Gateway {
             doubted_holds: numbering.outward(listed(doubted)).holds,
             withheld: withheld.as_ref().map(|it| it.filings),
             withheld_ids: withheld.map(|it| it.ids).unwrap_or_default(),
-            spared: Vec::new(),
             nodes,
         })
     }

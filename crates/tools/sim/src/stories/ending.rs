@@ -1,18 +1,17 @@
-//! The checks that need a cluster at rest: of abandoned sweeps, the erasure, each replica, and the export of seals.
+//! The checks that need a cluster at rest: of abandoned sweeps, the erasure, what is withheld, each replica, and the export of seals.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tidemark_api::{
-    DoubtQuery, ErasurePhase, ErrorCode, Finding, ReadRequest, SealImport, SealQuery, SearchRequest, Session,
-    SettleRequest, WriteRequest,
-};
+use tidemark_api::{ErasurePhase, ErrorCode, SealImport, SealQuery, SearchRequest, Session, WriteRequest};
 use tidemark_check::{Failure, Gateway};
-use tidemark_core::{Commits, Index, limits::MAX_BATCH_OPS};
+use tidemark_core::{Commit, Commits, Index, limits::MAX_BATCH_OPS};
 use tokio::time::sleep;
 
 use super::{
     Stories,
-    oracle::{Case, EVERY_REVISION, NEVER, Order, Tick},
+    admin::{request, withheld},
+    history::{NEVER, Put, Rule, Tick, Word},
+    oracle::{Case, Moment},
     readers::{everything, shown},
     sights::{Hits, Shown},
     teller::PUBLIC_DOCKET,
@@ -25,10 +24,10 @@ const ERASURE_PATIENCE: Duration = Duration::from_secs(240);
 /// The most holds, receipts or erased puts that one check looks at.
 const SAMPLE: usize = 4;
 
-/// Which texts of a wholly sealed filing are delivered to a cluster that imports the seals.
+/// Which texts of a hidden filing are delivered to a cluster that imports the seals.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum SealedTexts {
-    /// Those in the public docket, which nothing but the imported veils can hide.
+enum HiddenTexts {
+    /// Those in the public docket, which nothing but the imported facts can hide.
     PublicOnly,
     /// As from writers that replay their whole history.
     All,
@@ -44,9 +43,6 @@ impl Stories {
             self.fail(format!("{error:#}"));
         }
         self.callers.note_calm();
-        if erasure_begun.is_some() {
-            self.deliver_vectors_again().await?;
-        }
         for index in Index::ALL {
             self.write_nothing(index).await?;
         }
@@ -58,18 +54,19 @@ impl Stories {
         for receipt in receipts {
             self.callers.insist(async |client| self.open(client, receipt.clone()).await).await?;
         }
-        self.check_vectors().await?;
+        self.callers.insist(async |client| self.read_vectors(client, None).await).await?;
         let file = self.export().await?;
+        self.release_everything().await?;
         self.keep_one_replica().await;
         for (first, second) in answers.iter().zip(self.answers(&views).await?) {
-            self.compare("replicas differ at one commit", first, &second);
+            self.compare("a hold has changed with a decision, or with its replica", first, &second);
         }
         self.cluster.all().iter().for_each(|address| self.cluster.kill(address));
         let newest = answers.last().expect("the newest view is among them");
-        for sealed_texts in [SealedTexts::PublicOnly, SealedTexts::All] {
-            let refilled = self.refill(seed, file.clone(), sealed_texts, newest).await?;
+        for hidden_texts in [HiddenTexts::PublicOnly, HiddenTexts::All] {
+            let refilled = self.refill(seed, &file, hidden_texts, newest).await?;
             self.compare(
-                &format!("a cluster that imported the seals differs ({sealed_texts:?})"),
+                &format!("a cluster that imported the seals differs ({hidden_texts:?})"),
                 newest,
                 &refilled,
             );
@@ -84,56 +81,90 @@ impl Stories {
     fn compare(&self, fault: &str, first: &Hits, second: &Hits) {
         let put = |hits: &Hits, id| hits.get(id).map(|shown: &Shown| (shown.number, shown.least_revision));
         if let Some(id) = first.keys().chain(second.keys()).find(|&id| put(first, id) != put(second, id)) {
-            let case = format!("{:?}", self.history.borrow().cases()[id.as_str()]);
+            let case = format!("{:?}", self.history.borrow().case(id));
             self.fail(format!("{fault}: {id} is {:?}, and then {:?}. {case}", first.get(id), second.get(id)));
         }
     }
 
     /// The cluster has to finish every sweep whose caller went away, unless its rule was lifted.
     async fn await_sweeps(&self) {
-        let is_owed =
-            |it: &Order| it.swept == NEVER && (it.through != EVERY_REVISION || it.stands_until == NEVER);
-        if self.history.borrow().orders.iter().any(is_owed) {
+        let is_owed = |it: &Rule| it.swept == NEVER && it.stands_until == NEVER;
+        if self.history.borrow().rules.iter().any(is_owed) {
             sleep(SWEEP_PATIENCE).await;
         }
-        for order in self.history.borrow_mut().orders.iter_mut().filter(|order| is_owed(order)) {
-            order.swept = self.tick();
+        for rule in self.history.borrow_mut().rules.iter_mut().filter(|rule| is_owed(rule)) {
+            rule.swept = self.tick();
         }
     }
 
     async fn check_erasure(&self, begun: Tick) -> anyhow::Result<()> {
-        let has_finished = async || match self
-            .callers
-            .any_client()
-            .call(|gateway| async move { gateway.erasure().await })
-            .await
-        {
-            Ok(erasure) if erasure.phase == ErasurePhase::Finished => Ok(erasure.spared),
-            erasure => Err(anyhow::anyhow!("the erasure did not finish: {erasure:?}")),
+        let has_finished = async || {
+            let erasure =
+                self.callers.any_client().call(|gateway| async move { gateway.erasure().await }).await;
+            match erasure {
+                Ok(erasure) if erasure.phase == ErasurePhase::Finished && erasure.withheld.is_some() => {
+                    Ok(erasure)
+                }
+                erasure => Err(anyhow::anyhow!("the erasure did not finish: {erasure:?}")),
+            }
         };
-        let spared = within(ERASURE_PATIENCE, has_finished).await?;
+        let erasure = within(ERASURE_PATIENCE, has_finished).await?;
         self.cluster.until_healthy(RECOVERY_PATIENCE).await?;
         let history = self.history.borrow();
         let cases = history.cases();
-        let mut erased = Vec::new();
-        for (id, case) in &cases {
-            let is_spared = |put| spared.iter().any(|it| it == id) && case.may_follow_a_veil(put);
-            let settled = case.filing.puts.iter().filter(|put| put.saved.max(put.settled) < begun);
-            let sealed = settled.filter(|put| match put.index {
-                Index::Keyword => case.is_sealed(put, begun),
-                _ => put.revision <= case.vectors_sealed_through(begun) && !is_spared(put),
-            });
-            erased.extend(sealed.map(|put| (put, case)));
-        }
-        // Few vectors are sealed by a veil alone, so they get a sample of their own.
-        let (veiled, others): (Vec<_>, Vec<_>) = erased.into_iter().partition(|(put, case)| {
-            put.index != Index::Keyword && put.revision > case.may_be_deleted_through(begun)
-        });
-        for (put, case) in [self.sample(&veiled), self.sample(&others)].concat() {
+        let when = Moment::at_any_commit(begun, self.tick());
+        let left = cases.values().filter(|case| holds_withheld(case, when)).count() as u64;
+        anyhow::ensure!(
+            erasure.withheld >= Some(left),
+            "{left} filings are withheld, and the erasure says {erasure:?}"
+        );
+
+        let puts = cases.values().flat_map(|case| case.filing.puts.iter().map(move |put| (put, case)));
+        let erased =
+            puts.filter(|(put, case)| put.settled() < begun && put.revision <= case.sealed_through(begun));
+        // Few are sealed by a decision, so they get a sample of their own.
+        let (decided, others): (Vec<_>, Vec<_>) =
+            erased.partition(|(_, case)| case.filing.deletes.is_empty());
+        for (put, case) in [self.sample(&decided), self.sample(&others)].concat() {
             Secret(put.number)
                 .ensure_gone(&self.cluster)
                 .map_err(|error| anyhow::anyhow!("an erasure left a trace: {error}. {case:?}"))?;
             trace::add("story puts found erased".into(), 1);
+        }
+        Ok(())
+    }
+
+    /// The list must have what is withheld and no more. No rule or erasure may have destroyed any of that.
+    async fn release_everything(&self) -> Result<(), Failure> {
+        let (least, asked) = (self.write_nothing(Index::Keyword).await?, self.tick());
+        // A listing waits for the keyword index alone.
+        self.search_all_written(everything()).await?;
+        let listed = self.callers.insist(async |client| withheld(client, None).await).await?;
+        let listed = Vec::from_iter(listed.into_iter().filter_map(|it| it.id));
+        let when =
+            Moment { most_commit: Commit::NEVER, ..Moment::at_any_commit(asked, self.tick()).at(least) };
+        for (id, case) in self.history.borrow().cases() {
+            let may_be_listed = held(&case).any(|put| case.may_be_withheld(put.revision, when));
+            match listed.iter().any(|it| it == id) {
+                true if !may_be_listed => {
+                    self.fail(format!("a public filing is listed as withheld: {id}. {case:?}"))
+                }
+                false if holds_withheld(&case, when) => {
+                    self.fail(format!("a withheld filing is not listed: {id}. {case:?}"))
+                }
+                _ => {}
+            }
+        }
+
+        futures::future::try_join_all(listed.iter().map(|id| self.decide(id, Word::Whole))).await?;
+        let shown = self.search_all_written(everything()).await?;
+        for (id, case) in self.history.borrow().cases() {
+            let sealed = case.may_be_sealed_through(NEVER);
+            if held(&case).filter(|put| put.revision > sealed).count() == Index::ALL.len()
+                && !shown.contains_key(id)
+            {
+                self.fail(format!("a filing that nobody has sealed can't be released: {id}. {case:?}"));
+            }
         }
         Ok(())
     }
@@ -152,25 +183,6 @@ impl Stories {
             answers.push(self.callers.insist(search).await?);
         }
         Ok(answers)
-    }
-
-    async fn check_vectors(&self) -> Result<(), Failure> {
-        let ids = self.history.borrow().filings.keys().cloned().collect();
-        let request = ReadRequest { ids, session: Some(self.session.get()), ..ReadRequest::default() };
-        for index in [Index::Dense, Index::Token] {
-            let asked = self.tick();
-            let answer =
-                self.callers.insist(async |client| client.read(index, request.clone()).await).await?;
-            let history = self.history.borrow();
-            for (document, case) in answer.documents.iter().zip(history.cases().values()) {
-                let is_sealed = case.has_met_a_rule(asked)
-                    || document.revision.is_some_and(|it| it.0 <= case.vectors_sealed_through(asked));
-                if is_sealed && (document.vector.is_some() || document.tokens.is_some()) {
-                    self.fail(format!("a sealed vector can be read: {document:?}. {case:?}"));
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Stops all but one replica of each partition. That one may be restarted, so that it answers from its disk.
@@ -212,12 +224,12 @@ impl Stories {
     }
 
     /// Delivers every history to a new cluster, which imports the seals in their midst or after them. Returns what that shows
-    /// once an admin has settled the doubts of the `public` filings. Until then it may show no other put.
+    /// once an admin has released the `public` filings. Until then it may show no other put.
     async fn refill(
         &self,
         seed: u64,
-        mut file: Vec<SealImport>,
-        sealed_texts: SealedTexts,
+        file: &[SealImport],
+        hidden_texts: HiddenTexts,
         public: &Hits,
     ) -> Result<Hits, Failure> {
         let shape = Shape { voters: 1, replicas: 1, gateways: 1, ..Shape::default() };
@@ -233,10 +245,10 @@ impl Stories {
             for index in Index::ALL {
                 let next_put = |(id, case): (&&str, &Case)| {
                     let put = case.puts(index).nth(round)?;
-                    let is_kept_back = sealed_texts == SealedTexts::PublicOnly
+                    let is_kept_back = hidden_texts == HiddenTexts::PublicOnly
                         && index == Index::Keyword
                         && put.docket != PUBLIC_DOCKET
-                        && case.texts().all(|text| case.is_sealed(text, self.clock.get()));
+                        && !public.contains_key(*id);
                     (!is_kept_back).then(|| put.op(id))
                 };
                 let ops = Vec::from_iter(self.history.borrow().cases().iter().filter_map(next_put));
@@ -245,8 +257,7 @@ impl Stories {
                     session.merge(client.write(index, WriteRequest { stamp, ..ops.into() }).await?.session);
             }
             if round == import_after {
-                // The rules go last, as the command sends them.
-                while let Some(part) = file.pop() {
+                for part in file.iter().cloned() {
                     client.call(|gateway| async move { gateway.import_seals(part).await }).await?;
                 }
                 client.call(|gateway| async move { gateway.finish_sweeps().await }).await?;
@@ -259,22 +270,30 @@ impl Stories {
         expected.retain(|id, _| unsettled.contains_key(id));
         self.compare("a cluster that imported the seals shows too much", &expected, &unsettled);
         for id in public.keys().filter(|id| !unsettled.contains_key(*id)) {
-            if !self.history.borrow().cases()[id.as_str()].has_match() {
-                self.fail(format!(
-                    "a cluster that imported the seals hides {id}, which matches none of them"
-                ));
+            if !self.history.borrow().case(id).may_have_unseen_match() {
+                let case = format!("{:?}", self.history.borrow().case(id));
+                self.fail(format!("a cluster that imported the seals hides {id} for no new match. {case}"));
             }
-            let query = DoubtQuery { id: Some(id.clone()), cursor: None };
-            let settle = client.call(|gateway| async move {
-                let looks =
-                    Vec::from_iter(gateway.doubts(query).await?.filings.into_iter().map(|it| it.look));
-                gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await
-            });
+            let looks = Vec::from_iter(withheld(&client, Some(id)).await?.into_iter().map(|it| it.look));
+            let settle =
+                client.call(|gateway| async move { gateway.settle(request(Word::Whole, looks)).await });
             session = session.merge(settle.await?.session);
-            trace::add("story doubts settled after an import".into(), 1);
+            trace::add("story releases after an import".into(), 1);
         }
         let answer = client.search(SearchRequest { session: Some(session), ..everything() }).await;
         cluster.all().iter().for_each(|address| cluster.kill(address));
         Ok(shown(&answer?.hits, self.tick()))
     }
+}
+
+/// The put that each index holds in the end, unless it is sealed.
+fn held<'a>(case: &Case<'a>) -> impl Iterator<Item = &'a Put> {
+    Index::ALL.into_iter().filter_map(|index| case.puts(index).max_by_key(|put| put.version()))
+}
+
+/// Whether some index surely ends with a withheld put that it had by then.
+fn holds_withheld(case: &Case, when: Moment) -> bool {
+    let unsealed =
+        |put: &&Put| put.first().saved < when.asked && put.revision > case.may_be_sealed_through(when.ended);
+    held(case).filter(unsealed).any(|put| case.is_withheld(put.revision, when))
 }

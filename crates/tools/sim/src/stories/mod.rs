@@ -1,10 +1,12 @@
-//! A load of short stories about seals and corrections, and its check.
+//! A load of short stories about seals, rules, decisions and corrections, and its check.
 //!
 //! Several [`teller`]s each draw one story after another, while [`readers`] look at all the filings in every way that a
 //! client can. The [`oracle`] judges what they saw, and the [`ending`] checks what needs a cluster at rest.
 //! A few [`scenes`] add the stories that the tellers would hardly ever draw.
 
+mod admin;
 mod ending;
+mod history;
 mod oracle;
 mod readers;
 mod scenes;
@@ -26,8 +28,9 @@ use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
-    oracle::{History, Tick},
-    sights::{Hits, Sight},
+    history::{History, Tick},
+    readers::Receipt,
+    sights::Sight,
 };
 use crate::{Cluster, callers::Callers, trace};
 
@@ -46,7 +49,7 @@ struct Stories {
     history: RefCell<History>,
     sights: RefCell<Vec<Sight>>,
     holds: RefCell<Vec<Commits>>,
-    receipts: RefCell<Vec<(String, Hits)>>,
+    receipts: RefCell<Vec<Receipt>>,
     failures: RefCell<Vec<String>>,
 }
 
@@ -114,7 +117,7 @@ impl Stories {
 
     async fn erase(&self) -> Result<(), Failure> {
         self.callers.pause(16_000).await;
-        self.veil_two_and_correct_one().await?;
+        self.withhold_two_and_seal_one().await?;
         self.history.borrow_mut().erasure_begun = Some(self.tick());
         let erase = async |client: &crate::Client| client.call(|it| async move { it.erase().await }).await;
         self.callers.insist(erase).await.map(drop)

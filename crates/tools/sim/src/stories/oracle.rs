@@ -1,141 +1,120 @@
-//! Says what must be hidden and what may be, by the rules of `docs/seals.md`. It shares no code with the cluster.
+//! Says what must be hidden and what may be, by the words of `docs/seals.md`. It shares no code with the cluster.
 //!
-//! A client knows only when it began a call and when it had an answer. So each rule has two forms: a put *must* be
-//! hidden if every order of overlapping calls seals it, and *may* be hidden if some order does.
+//! Calls overlap, so each rule has two forms: a revision *must* be hidden if every order of the calls hides it, and *may* be
+//! hidden if some order does. Both kinds of hiding cover a revision and all below it, in all three indexes.
 
 use std::{collections::BTreeMap, fmt};
 
 use tidemark_core::{Commit, Index};
 
-/// Orders the moments at which calls begin and end.
-pub type Tick = u64;
-pub const NEVER: Tick = Tick::MAX;
-/// The `through` of a rule.
-pub const EVERY_REVISION: u64 = u64::MAX;
-
-/// One delivery to one index, with all its retries and copies.
-#[derive(Clone, Copy, Debug)]
-pub struct Put {
-    /// Unique in the run. A filing's later put has a higher number, and a higher stamp.
-    pub number: u64,
-    pub index: Index,
-    pub revision: u64,
-    pub docket: u64,
-    pub stamp: Commit,
-    pub sent: Tick,
-    pub saved: Tick,
-    pub commit: Option<Commit>,
-    /// No copy of it lands after this.
-    pub settled: Tick,
-    /// The answer listed it in `withheld`.
-    pub is_withheld: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Order {
-    pub docket: u64,
-    pub through: u64,
-    pub begun: Tick,
-    pub swept: Tick,
-    /// It tests every put that is saved before this.
-    pub stands_until: Tick,
-    /// It tests no put that is sent after this.
-    pub gone: Tick,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Delete {
-    pub through: u64,
-    pub sent: Tick,
-    pub saved: Tick,
-}
-
-#[derive(Debug, Default)]
-pub struct Filing {
-    pub puts: Vec<Put>,
-    pub deletes: Vec<Delete>,
-    /// The numbers of puts that a hold keeps, and since when.
-    pub held: BTreeMap<u64, Tick>,
-}
-
-/// All that the clients have asked for.
-#[derive(Default)]
-pub struct History {
-    pub filings: BTreeMap<String, Filing>,
-    pub orders: Vec<Order>,
-    pub erasure_begun: Option<Tick>,
-}
+use super::history::{Decision, EVERY_REVISION, Filing, History, NEVER, Outcome, Put, Rule, Tick, Word};
 
 /// One filing, and what concerns it.
 pub struct Case<'a> {
     pub filing: &'a Filing,
-    orders: Vec<Order>,
+    rules: Vec<Rule>,
     erasure_begun: Tick,
+    withholdings: Vec<Withholding<'a>>,
 }
 
-/// The `next` text is doubted if it meets the `rule` after the `seal` has deleted its filing for `matched`.
-struct Sequel<'a> {
-    matched: &'a Put,
-    seal: &'a Order,
-    rule: &'a Order,
-    next: &'a Put,
+/// One reason for which the revisions through one may await an admin.
+struct Withholding<'a> {
+    through: u64,
+    /// The text that a rule matches, unless it is what a decision leaves.
+    caught: Option<(&'a Put, Rule)>,
+    possible_from: Tick,
+    sure_from: Tick,
+    /// If it has not begun by this, it never does.
+    possible_until: Tick,
 }
 
-impl Put {
-    pub fn version(&self) -> (u64, u64) {
-        (self.revision, self.number)
+/// When an answer was asked for and given, and the keyword commits between which its view lies.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub asked: Tick,
+    pub ended: Tick,
+    pub least_commit: Commit,
+    pub most_commit: Commit,
+}
+
+impl Moment {
+    pub fn at_any_commit(asked: Tick, ended: Tick) -> Self {
+        Self { asked, ended, least_commit: Commit::ZERO, most_commit: Commit::NEVER }
     }
 
-    /// Whether a veil that `matched` leaves hides this put.
-    fn is_under(&self, matched: &Put) -> bool {
-        self.version() <= matched.version()
-            || (self.revision, self.docket) == (matched.revision, matched.docket)
+    pub fn at(self, commit: Commit) -> Self {
+        Self { least_commit: commit, most_commit: commit, ..self }
+    }
+}
+
+impl Decision {
+    fn is_done(&self) -> bool {
+        matches!(self.outcome, Outcome::Done(_))
+    }
+
+    fn may_be_done(&self) -> bool {
+        self.is_done() || self.call.settled == NEVER
+    }
+
+    /// `--public` shows the listed revision and later ones, and `--whole` all.
+    fn shows(&self, revision: u64) -> bool {
+        self.word == Word::Whole || self.word == Word::Public && self.revision <= revision
+    }
+
+    /// A hold from before a decision stays without the filing.
+    fn may_show(&self, revision: u64, when: Moment) -> bool {
+        self.may_be_done()
+            && self.shows(revision)
+            && self.call.sent < when.ended
+            && self.after < when.most_commit
+    }
+
+    fn surely_shows(&self, revision: u64, when: Moment) -> bool {
+        self.shows(revision) && matches!(self.outcome, Outcome::Done(commit) if commit <= when.least_commit)
+    }
+}
+
+/// A decision covers only what was listed. It covers that for good, even if the text is sent again.
+impl Withholding<'_> {
+    fn may_be_listed_for(&self, decision: &Decision) -> bool {
+        self.possible_from < decision.call.sent
+    }
+
+    fn is_listed_if_begun(&self, decision: &Decision) -> bool {
+        self.sure_from.min(self.possible_until) < decision.looked
+            && self.caught.is_none_or(|(_, rule)| !rule.may_return || rule.stands_until == NEVER)
     }
 }
 
 impl History {
     pub fn cases(&self) -> BTreeMap<&str, Case<'_>> {
-        let cases = self.filings.iter().map(|(id, filing)| {
-            let concerns = |order: &&Order| filing.puts.iter().any(|put| put.docket == order.docket);
-            let orders = self.orders.iter().filter(concerns).copied().collect();
-            (id.as_str(), Case { filing, orders, erasure_begun: self.erasure_begun.unwrap_or(NEVER) })
-        });
-        cases.collect()
+        self.filings.keys().map(|id| (id.as_str(), self.case(id))).collect()
+    }
+
+    pub fn case(&self, id: &str) -> Case<'_> {
+        let filing = &self.filings[id];
+        let concerns = |rule: &&Rule| filing.puts.iter().any(|put| put.docket == rule.docket);
+        let rules = self.rules.iter().filter(concerns).copied().collect();
+        let erasure_begun = self.erasure_begun.unwrap_or(NEVER);
+        let case = Case { filing, rules, erasure_begun, withholdings: Vec::new() };
+        let matches = case.matches().filter_map(|(text, rule)| case.catch(text, rule));
+        let withholdings = matches.chain(filing.decisions.iter().filter_map(|it| case.left_by(it))).collect();
+        Case { withholdings, ..case }
     }
 }
 
-/// Lists the calls in the order in which they began, each with its ticks.
 impl fmt::Debug for Case<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let puts = self.filing.puts.iter().map(
-            |Put { index, revision, docket, sent, saved, commit, settled, is_withheld, .. }| {
-                let place =
-                    if *index == Index::Keyword { format!(" in docket {docket}") } else { String::new() };
-                let commit = commit.map_or(NEVER, |it| it.0);
-                let copies =
-                    if settled > saved { format!(", copies until {settled}") } else { String::new() };
-                let remark = if *is_withheld { ", withheld" } else { "" };
-                (*sent, format!("{saved} {index} {revision}{place}, commit {commit}{copies}{remark}"))
-            },
-        );
-        let deletes =
-            self.filing.deletes.iter().map(|it| (it.sent, format!("{} delete {}", it.saved, it.through)));
-        let orders = self.orders.iter().map(|Order { docket, through, begun, swept, stands_until, gone }| {
-            (*begun, format!("{swept} seal of {docket} through {through}, which ends {stands_until}-{gone}"))
-        });
-        let erasure = (self.erasure_begun < NEVER).then(|| (self.erasure_begun, "later erasure".into()));
-        let calls = BTreeMap::from_iter(puts.chain(deletes).chain(orders).chain(erasure));
-        let calls = Vec::from_iter(calls.iter().map(|(began, call)| format!("{began}-{call}")));
-        write!(f, "{}; held: {:?}", calls.join("; ").replace(&NEVER.to_string(), "∞"), self.filing.held)
+        self.filing.describe(&self.rules, f)
     }
 }
 
-impl Case<'_> {
-    pub fn puts(&self, index: Index) -> impl Iterator<Item = &Put> {
+impl<'a> Case<'a> {
+    pub fn puts(&self, index: Index) -> impl Iterator<Item = &'a Put> + use<'a> {
         self.filing.puts.iter().filter(move |put| put.index == index)
     }
 
-    pub fn texts(&self) -> impl Iterator<Item = &Put> {
+    pub fn texts(&self) -> impl Iterator<Item = &'a Put> + use<'a> {
         self.puts(Index::Keyword)
     }
 
@@ -146,233 +125,183 @@ impl Case<'_> {
             .max_by_key(|put| put.version())
     }
 
-    fn matches(&self) -> impl Iterator<Item = (&Put, &Order)> {
-        let pairs = self.texts().flat_map(|put| self.orders.iter().map(move |order| (put, order)));
-        pairs.filter(|(put, order)| put.docket == order.docket)
+    fn is_replaced(&self, text: &Put, by: Tick) -> bool {
+        self.texts().any(|other| other.version() > text.version() && other.first().saved < by)
     }
 
-    fn is_replaced(&self, put: &Put, by: Tick) -> bool {
-        self.texts().any(|other| other.version() > put.version() && other.saved < by)
+    fn may_be_replaced(&self, text: &Put, by: Tick) -> bool {
+        self.texts().any(|other| other.version() > text.version() && other.first().sent < by)
     }
 
-    fn may_be_replaced(&self, put: &Put, by: Tick) -> bool {
-        self.texts().any(|other| other.version() > put.version() && other.sent < by)
+    fn sealings(&self) -> impl Iterator<Item = &Decision> {
+        self.filing.decisions.iter().filter(|it| it.word == Word::Sealed)
     }
 
-    /// The matches that an order may have acted on. A put that had lost when it was sent is none.
-    fn possible_matches(&self, by: Tick) -> impl Iterator<Item = (&Put, &Order)> {
-        self.matches().filter(move |(put, order)| {
-            order.begun < by && put.sent < by.min(order.gone) && !self.is_replaced(put, put.sent)
-        })
+    pub fn sealed_through(&self, by: Tick) -> u64 {
+        let deleted = self.filing.deletes.iter().filter(|it| it.call.saved < by).map(|it| it.through);
+        let settled = self.sealings().filter(|it| it.is_done() && it.call.saved < by).map(|it| it.revision);
+        deleted.chain(settled).max().unwrap_or(0)
     }
 
-    fn may_be_veiled(&self, put: &Put, by: Tick) -> bool {
-        self.possible_matches(by)
-            .any(|(matched, order)| put.revision <= order.through && put.is_under(matched))
+    pub fn may_be_sealed_through(&self, by: Tick) -> u64 {
+        let settled =
+            self.sealings().filter(|it| it.may_be_done() && it.call.sent < by).map(|it| it.revision);
+        settled.fold(self.may_be_deleted_through(by), u64::max)
     }
 
-    /// A doubt through a revision counts, since it hides what a delete would.
-    pub fn may_be_deleted_through(&self, by: Tick) -> u64 {
-        let by_id = self.filing.deletes.iter().filter(|delete| delete.sent < by).map(|delete| delete.through);
-        let by_filter = self.possible_matches(by).filter(|(put, order)| {
-            let is_only_veiled =
-                order.swept < put.sent && put.saved < order.stands_until && !self.is_new(put);
-            !self.is_replaced(put, order.begun) && !is_only_veiled
-        });
-        let doubted =
-            self.matches().filter(|(put, order)| put.sent < by && self.may_follow_blind_sweep(put, order));
-        (by_id.chain(by_filter.map(|(_, order)| order.through)))
-            .chain(doubted.map(|(put, _)| put.revision))
-            .max()
-            .unwrap_or(0)
+    fn may_be_deleted_through(&self, by: Tick) -> u64 {
+        self.filing.deletes.iter().filter(|it| it.call.sent < by).map(|it| it.through).max().unwrap_or(0)
     }
 
-    /// The order may have ended while another docket's veil hid the filing, and the match's writer was told or has no answer.
-    fn may_follow_blind_sweep(&self, put: &Put, order: &Order) -> bool {
-        put.revision <= order.through
-            && order.stands_until < put.saved
-            && (put.is_withheld || put.saved == NEVER)
-            && self.possible_matches(put.saved).any(|(veiled, _)| veiled.docket != put.docket)
+    fn matches(&self) -> impl Iterator<Item = (&'a Put, Rule)> {
+        let pairs = self.texts().flat_map(|text| self.rules.iter().map(move |&rule| (text, rule)));
+        pairs.filter(|(text, rule)| text.docket == rule.docket)
     }
 
-    /// The filing's first text in the order's docket corrects one that was surely sealed all through the order.
-    fn follows_blind_sweep(&self, put: &Put, order: &Order) -> bool {
-        let earlier = || self.texts().filter(|it| it.number < put.number);
-        (put.docket == order.docket && put.revision <= order.through)
-            && order.swept.max(order.gone) < put.sent
-            && earlier().all(|it| it.docket != put.docket)
-            && self.sure_matches(order.begun).any(|(veiled, _)| {
-                veiled.revision == put.revision && earlier().all(|it| it.version() <= veiled.version())
-            })
-    }
-
-    /// An erasure removes the vectors through this revision, unless a public text had come to use them.
-    pub fn vectors_may_be_erased_through(&self, by: Tick) -> u64 {
-        let veiled = self.texts().filter(|put| {
-            self.erasure_begun < by
-                && self.may_be_veiled(put, by)
-                && !self.is_replaced(put, self.erasure_begun)
-        });
-        veiled.map(|put| put.revision).max().unwrap_or(0)
-    }
-
-    /// The vector at a commit, if it may have given way to that of a text up to `revision`.
-    pub fn replaced_vector(&self, index: Index, at: Commit, revision: u64, by: Tick) -> Option<&Put> {
-        self.saved_at(index, at).filter(|held| {
-            self.puts(index)
-                .any(|put| put.version() > held.version() && put.revision <= revision && put.sent < by)
-        })
-    }
-
-    fn possible_veils_over(&self, vector: &Put, by: Tick) -> impl Iterator<Item = (&Put, &Order)> {
-        self.possible_matches(by).filter(|(put, order)| vector.revision <= put.revision.min(order.through))
-    }
-
-    pub fn may_be_a_drafts_vector(&self, vector: &Put, by: Tick) -> bool {
-        self.possible_veils_over(vector, by).any(|(matched, _)| !self.follows_a_correction(vector, matched))
-    }
-
-    pub fn may_precede_its_veil(&self, vector: &Put, by: Tick) -> bool {
-        self.possible_veils_over(vector, by).any(|(_, order)| vector.sent < order.swept)
-    }
-
-    /// Whether the vector was sent after a text that replaces `matched`. Under a lower revision than that text's, it is the draft's again.
-    fn follows_a_correction(&self, vector: &Put, matched: &Put) -> bool {
-        self.texts().any(|text| {
-            !text.is_under(matched) && text.saved < vector.sent && text.revision <= vector.revision
-        })
-    }
-
-    /// Whether a cluster that imports the seals may doubt the filing.
-    pub fn has_match(&self) -> bool {
-        self.matches().any(|(put, order)| put.revision <= order.through)
-    }
-
-    /// One erasure leaves such a vector, and names its filing.
-    pub fn may_follow_a_veil(&self, put: &Put) -> bool {
-        self.possible_matches(put.saved).next().is_some()
-    }
-
-    pub fn may_be_hidden(&self, put: &Put, by: Tick) -> bool {
-        put.revision <= self.may_be_deleted_through(by)
-            || self.may_be_veiled(put, by)
-            || self.may_be_doubted(by)
-    }
-
-    /// Each match of a seal through a revision, with a rule for the same docket and the first text above that revision.
-    fn sequels(&self) -> impl Iterator<Item = Sequel<'_>> {
-        self.matches().filter(|(put, seal)| put.revision <= seal.through).flat_map(move |(matched, seal)| {
-            let next = self.texts().find(|next| next.revision > seal.through);
-            let rules =
-                self.orders.iter().filter(|it| (it.docket, it.through) == (seal.docket, EVERY_REVISION));
-            rules.filter_map(move |rule| Some(Sequel { matched, seal, rule, next: next? }))
-        })
-    }
-
-    /// The seal may have deleted the filing, the next text may have met the rule, and its writer was told or has no answer.
-    fn may_be_doubted(&self, by: Tick) -> bool {
-        self.sequels().any(|Sequel { matched, seal, rule, next }| {
-            let was_deleted = |it: &Delete| it.saved < seal.begun && matched.revision <= it.through;
-            let may_be_found = matched.sent < seal.gone
-                && !self.is_replaced(matched, seal.begun.max(matched.sent))
-                && !self.filing.deletes.iter().any(was_deleted);
-            let may_meet = next.sent.max(seal.begun).max(rule.begun) < next.saved.min(rule.gone).min(by);
-            may_be_found && may_meet && (next.is_withheld || next.saved == NEVER)
-        })
-    }
-
-    /// Its writer was told so, or the seal has surely deleted the filing, and the next text has surely met the rule.
-    fn is_doubted(&self, put: &Put, by: Tick) -> bool {
-        (put.is_withheld && put.saved < by)
-            || self.orders.iter().any(|order| self.follows_blind_sweep(put, order))
-            || self.sequels().any(|Sequel { matched, seal, rule, next }| {
-                seal.swept.max(rule.swept) < next.sent
-                    && next.saved < by.min(rule.stands_until)
-                    && matched.saved < seal.begun
-                    && !self.may_be_replaced(matched, seal.swept)
-                    && !self.may_be_hidden_by_another(matched, seal)
-                    && self.may_be_deleted_through(next.saved) == seal.through
-            })
-    }
-
-    /// Whether its revision is above those of all the earlier puts.
-    fn is_new(&self, put: &Put) -> bool {
-        self.texts().all(|other| other.number >= put.number || other.revision < put.revision)
-    }
-
-    /// The matches that an order has surely tested, as they arrived or in its sweep.
-    fn sure_matches(&self, by: Tick) -> impl Iterator<Item = (&Put, &Order)> {
-        self.matches().filter(move |(put, order)| {
-            let is_held = self.filing.held.get(&put.number).is_some_and(|&since| since < order.begun);
-            let is_readable = !self.may_be_replaced(put, order.swept.max(put.saved))
-                || (is_held && order.swept < self.erasure_begun);
-            order.swept.max(put.saved) < by
-                && put.saved < order.stands_until
-                && put.revision <= order.through
-                && is_readable
-                && (order.swept < put.sent || !self.may_be_hidden_by_another(put, order))
-        })
-    }
-
-    /// A sweep passes over what is sealed already.
-    fn may_be_hidden_by_another(&self, put: &Put, order: &Order) -> bool {
-        let orders = self.orders.iter().filter(|other| other.begun != order.begun).copied().collect();
-        Case { orders, ..*self }.may_be_hidden(put, order.swept.max(put.saved))
-    }
-
-    pub fn deleted_through(&self, by: Tick) -> u64 {
-        let by_id =
-            self.filing.deletes.iter().filter(|delete| delete.saved < by).map(|delete| delete.through);
-        let by_filter = self.sure_matches(by).filter(|(put, order)| {
-            put.saved < order.begun
-                && !self.may_be_replaced(put, order.swept)
-                && !self.may_be_hidden_by_another(put, order)
-        });
-        let stayed =
-            self.matches().filter(|(put, order)| order.swept < by && self.stays_for_the_sweep(put, order));
-        by_id.chain(by_filter.chain(stayed).map(|(_, order)| order.through)).max().unwrap_or(0)
-    }
-
-    /// Whether a new revision has surely matched a rule. The whole filing is then withheld, though its later puts are stored.
-    pub fn has_met_a_rule(&self, by: Tick) -> bool {
-        self.sure_matches(by).any(|(put, order)| {
-            order.through == EVERY_REVISION
-                && self.is_new(put)
-                && !self.may_be_replaced(put, order.swept.max(put.saved))
-                && !self.may_be_hidden_by_another(put, order)
-        })
-    }
-
-    /// Whether the filing matches a rule from before it is made until it is swept, whatever is put meanwhile.
-    fn stays_for_the_sweep(&self, put: &Put, rule: &Order) -> bool {
-        let mut since = self.texts().filter(|it| it.version() >= put.version() && it.sent < rule.swept);
-        rule.through == EVERY_REVISION
-            && put.saved < rule.begun
-            && since.all(|it| it.docket == rule.docket && !self.may_be_hidden_by_another(it, rule))
-    }
-
-    /// Whether a delete or a veil surely covers a keyword put.
-    pub fn is_sealed(&self, put: &Put, by: Tick) -> bool {
-        put.revision <= self.deleted_through(by)
-            || self.sure_matches(by).any(|(matched, _)| put.is_under(matched))
-    }
-
-    /// A veil covers the vectors through its revision, for as long as the filing has no public text.
-    pub fn vectors_sealed_through(&self, by: Tick) -> u64 {
-        let has_no_text = self.texts().all(|put| self.is_sealed(put, by));
-        let veiled = self.sure_matches(by).filter(|_| has_no_text).map(|(matched, _)| matched.revision);
-        veiled.fold(self.deleted_through(by), u64::max)
-    }
-
-    /// For a request that ran from `began` to `ended`. It includes a match that had expired before the sweep.
-    pub fn must_be_hidden(&self, put: &Put, began: Tick, ended: Tick) -> bool {
-        let covers = |order: &Order| {
-            (order.docket == put.docket && put.revision <= order.through)
-                && (order.swept < began && put.saved.min(ended) < order.stands_until)
+    /// A rule withholds a filing for any text that matches, however late that arrives. Of the texts that came before it, it
+    /// can't see one that was sealed, and need not see one that was replaced and is on no hold.
+    fn catch(&self, text: &'a Put, rule: Rule) -> Option<Withholding<'a>> {
+        let was_sealed = text.revision <= self.sealed_through(rule.begun) && text.settled() < rule.begun;
+        if rule.gone < text.first().sent || was_sealed {
+            return None;
+        }
+        let is_held = self.filing.held.get(&text.number).is_some_and(|&since| since < rule.begun);
+        let is_readable = |by| {
+            self.may_be_sealed_through(by) < text.revision
+                && (!self.may_be_replaced(text, by) || is_held && by < self.erasure_begun)
         };
-        self.is_sealed(put, began)
-            || self.has_met_a_rule(began)
-            || self.is_doubted(put, began)
-            || self.orders.iter().any(covers)
+        let tested = text.calls.iter().filter(|call| call.saved < rule.stands_until).filter_map(|call| {
+            let by = rule.swept.max(call.saved);
+            (rule.swept < call.sent || is_readable(by)).then_some(by)
+        });
+        let arrivals = text.calls.iter().filter(|call| call.sent < rule.gone).map(|call| call.settled);
+        Some(Withholding {
+            through: rule.through,
+            caught: Some((text, rule)),
+            possible_from: rule.begun.max(text.first().sent),
+            sure_from: tested.min().unwrap_or(NEVER),
+            possible_until: arrivals.fold(rule.swept, Ord::max).min(rule.gone),
+        })
+    }
+
+    /// After `--public`, earlier revisions stay withheld. After `--sealed` later ones do, unless the text is shown already, or a
+    /// writer's delete has come first and left nothing to decide.
+    fn left_by(&self, decision: &Decision) -> Option<Withholding<'a>> {
+        let &Decision { revision, call, only_vectors, .. } = decision;
+        let (through, is_sure) = match decision.word {
+            Word::Public => (revision - 1, !only_vectors),
+            Word::Sealed => {
+                (EVERY_REVISION, !only_vectors && self.may_be_deleted_through(call.saved) < revision)
+            }
+            Word::Whole => return None,
+        };
+        decision.may_be_done().then_some(Withholding {
+            through,
+            caught: None,
+            possible_from: call.sent,
+            sure_from: if is_sure && decision.is_done() { call.saved } else { NEVER },
+            possible_until: call.settled,
+        })
+    }
+
+    fn surely_over(&self, revision: u64, when: Moment) -> impl Iterator<Item = &Withholding<'a>> {
+        self.withholdings.iter().filter(move |it| {
+            let mut decisions = self.filing.decisions.iter();
+            revision <= it.through
+                && it.sure_from < when.asked
+                && !decisions.any(|word| word.may_show(revision, when) && it.may_be_listed_for(word))
+        })
+    }
+
+    fn possibly_over(&self, revision: u64, when: Moment) -> impl Iterator<Item = &Withholding<'a>> {
+        self.withholdings.iter().filter(move |it| {
+            let mut decisions = self.filing.decisions.iter();
+            revision <= it.through
+                && it.possible_from < when.ended
+                && !decisions.any(|word| word.surely_shows(revision, when) && it.is_listed_if_begun(word))
+        })
+    }
+
+    pub fn is_withheld(&self, revision: u64, when: Moment) -> bool {
+        self.surely_over(revision, when).next().is_some()
+    }
+
+    pub fn may_be_withheld(&self, revision: u64, when: Moment) -> bool {
+        self.possibly_over(revision, when).next().is_some()
+    }
+
+    pub fn may_be_hidden(&self, revision: u64, when: Moment) -> bool {
+        revision <= self.may_be_sealed_through(when.ended) || self.may_be_withheld(revision, when)
+    }
+
+    /// A receipt leaves out a hit that matches a later rule, unless searches show that very text.
+    pub fn is_ruled_out_of_receipt(&self, text: &Put, cited: Tick, when: Moment) -> bool {
+        let may_be_shown = |word: &Decision| {
+            word.may_show(text.revision, when)
+                && (word.word == Word::Whole || !self.is_replaced(text, word.looked))
+        };
+        self.rules.iter().any(|rule| {
+            (rule.docket == text.docket && text.revision <= rule.through)
+                && (cited < rule.begun && rule.swept < when.asked)
+        }) && !self.filing.decisions.iter().any(may_be_shown)
+    }
+
+    /// Whether a standing rule matches a text that it may never have seen. In another cluster it will.
+    pub fn may_have_unseen_match(&self) -> bool {
+        let is_seen = |text: &Put, rule: Rule| {
+            let is_its = |it: &&Withholding| {
+                it.caught.is_some_and(|it| (it.0.number, it.1.begun) == (text.number, rule.begun))
+            };
+            !rule.may_return && self.withholdings.iter().filter(is_its).any(|it| it.sure_from < NEVER)
+        };
+        self.matches().any(|(text, rule)| rule.gone == NEVER && !is_seen(text, rule))
+    }
+
+    /// A writer's answer lists a put if it is withheld, and only then.
+    pub fn check_answer(&self, text: &Put) -> Result<(), &'static str> {
+        let call = text.first();
+        let when = Moment::at_any_commit(call.sent, call.saved);
+        let is_ruled = |rule: &Rule| {
+            (rule.docket == text.docket && text.revision <= rule.through)
+                && (rule.swept < call.sent && call.saved < rule.stands_until)
+        };
+        let is_decided = |word: &Decision| call.sent < word.call.sent && word.may_show(text.revision, when);
+        let is_owed = (self.rules.iter().any(is_ruled) && !self.filing.decisions.iter().any(is_decided))
+            && self.may_be_sealed_through(call.saved) < text.revision;
+        match text.was_listed {
+            Some(true) if !self.may_be_withheld(text.revision, when) => {
+                Err("a public put is said to be withheld")
+            }
+            Some(false) if is_owed => Err("a writer is not told that its put is withheld"),
+            _ => Ok(()),
+        }
+    }
+
+    /// `--public` is refused if a rule has caught another text under the listed revision or a higher one, and only then.
+    pub fn check_decision(&self, decision: &Decision) -> Result<(), &'static str> {
+        let &Decision { word, revision, only_vectors, looked, call, outcome, .. } = decision;
+        // The listing was of the newest commits, and could not yet have this decision.
+        let when = Moment::at_any_commit(looked, call.sent);
+        let rivals = |all: Vec<&Withholding>, is_other: &dyn Fn(&Put) -> bool| {
+            all.into_iter()
+                .filter_map(|it| it.caught)
+                .any(|(text, _)| text.revision >= revision && is_other(text))
+        };
+        match outcome {
+            _ if word != Word::Public || only_vectors => Ok(()),
+            Outcome::Done(_)
+                if rivals(self.surely_over(revision, when).collect(), &|it| self.is_replaced(it, looked)) =>
+            {
+                Err("a revision is released although another text of it was caught")
+            }
+            Outcome::Refused
+                if !rivals(self.possibly_over(revision, when).collect(), &|it| {
+                    self.may_be_replaced(it, call.sent)
+                }) =>
+            {
+                Err("a release is refused for no other text")
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -7,13 +7,20 @@ use tidemark_core::{Commits, Index, PerIndex};
 
 use super::{
     Stories,
-    oracle::Tick,
+    history::Tick,
     sights::{Hits, Scope, Shown, Sight},
 };
 use crate::{Client, filings, trace};
 
 /// More than a run has filings.
 const CANDIDATES: u64 = 1000;
+
+#[derive(Clone)]
+pub struct Receipt {
+    text: String,
+    cited: Hits,
+    given: Tick,
+}
 
 pub fn everything() -> SearchRequest {
     SearchRequest {
@@ -35,7 +42,7 @@ fn number_in(fields: &Fields) -> u64 {
 pub fn shown(hits: &[Hit], asked: Tick) -> Hits {
     let hits = hits.iter().map(|Hit { id, fields, revisions, .. }| {
         let least_revision = revisions.keyword.min(revisions.dense).min(revisions.token).0;
-        (id.clone(), Shown { number: number_in(fields), least_revision, asked })
+        (id.clone(), Shown { number: Some(number_in(fields)), least_revision, asked })
     });
     hits.collect()
 }
@@ -58,10 +65,11 @@ impl Stories {
             };
             let client = self.callers.any_client();
             let receipt = self.callers.pick(&self.receipts.borrow());
-            let _ = match (self.callers.draw(0..6), receipt) {
+            let _ = match (self.callers.draw(0..7), receipt) {
                 (0, _) => self.page(at).await,
                 (1, _) => self.read(client, at).await,
                 (2, Some(receipt)) => self.open(client, receipt).await,
+                (3, _) => self.read_vectors(client, at).await,
                 _ => self.search(client, at).await.map(drop),
             };
         }
@@ -107,7 +115,8 @@ impl Stories {
             ));
         }
         self.note(view(answer.at()), hits.clone());
-        self.receipts.borrow_mut().extend(answer.receipt.map(|receipt| (receipt, hits.clone())));
+        let receipt = answer.receipt.map(|text| Receipt { text, cited: hits.clone(), given: self.tick() });
+        self.receipts.borrow_mut().extend(receipt);
         Ok(hits)
     }
 
@@ -118,7 +127,7 @@ impl Stories {
         loop {
             let asked = self.tick();
             let answer = self.callers.any_client().search(request.clone()).await;
-            let answer = answer.inspect_err(|_| self.note(Scope::SomePages, hits.clone()))?;
+            let answer = answer.inspect_err(|_| self.note(Scope::Part, hits.clone()))?;
             for (id, shown) in shown(&answer.hits, asked) {
                 if hits.insert(id.clone(), shown).is_some() {
                     self.fail(format!("the page of tick {asked} repeats {id}"));
@@ -142,25 +151,43 @@ impl Stories {
         let answer =
             client.read(Index::Keyword, ReadRequest { ids, at: Some(at), ..ReadRequest::default() }).await?;
         let hits = answer.documents.into_iter().filter_map(|document| {
-            let shown =
-                Shown { number: number_in(&document.fields?), least_revision: document.revision?.0, asked };
+            let shown = Shown {
+                number: Some(number_in(&document.fields?)),
+                least_revision: document.revision?.0,
+                asked,
+            };
             Some((document.id, shown))
         });
         self.note(Scope::View(PerIndex { keyword: Some(at), dense: None, token: None }), hits.collect());
         Ok(())
     }
 
+    pub(super) async fn read_vectors(&self, client: &Client, at: Option<Commits>) -> Result<(), Failure> {
+        let index = if self.callers.one_in(2) { Index::Dense } else { Index::Token };
+        let (asked, ids) = (self.tick(), self.history.borrow().filings.keys().cloned().collect());
+        let request = ReadRequest { ids, at: at.map(|at| at[index]), ..ReadRequest::default() };
+        let documents = client.read(index, request).await?.documents.into_iter();
+        let hits = documents.filter(|it| it.vector.is_some() || it.tokens.is_some()).map(|document| {
+            (
+                document.id,
+                Shown { number: None, least_revision: document.revision.unwrap_or_default().0, asked },
+            )
+        });
+        self.note(Scope::Part, hits.collect());
+        Ok(())
+    }
+
     pub(super) async fn open(
         &self,
         client: &Client,
-        (receipt, cited): (String, Hits),
+        Receipt { text: receipt, cited, given }: Receipt,
     ) -> Result<(), Failure> {
         let asked = self.tick();
         let opened = client
             .call(|gateway| async move { gateway.open_receipt(ReceiptRequest { receipt }).await })
             .await?;
         trace::add("story hits withheld from receipts".into(), opened.withheld.len() as u64);
-        self.note(Scope::Receipt(cited), shown(&opened.hits, asked));
+        self.note(Scope::Receipt(cited, given), shown(&opened.hits, asked));
         Ok(())
     }
 }

@@ -11,7 +11,9 @@ use tokio::time::sleep;
 
 use super::{
     Stories,
+    history::Word,
     readers::everything,
+    sights::Hits,
     teller::{Edit, PUBLIC_DOCKET},
 };
 use crate::{filings, trace};
@@ -34,17 +36,13 @@ fn draft(docket: u64) -> Edit {
     Edit { revision: 1, docket, has_vectors: true }
 }
 
-/// It keeps the draft's revision and vectors.
-fn correction(docket: u64) -> Edit {
-    Edit { has_vectors: false, ..draft(docket) }
-}
-
 impl Stories {
     pub(super) async fn play_scenes(&self) -> Result<(), Failure> {
         self.callers.pause(6000).await;
         self.send_late_copies_during_a_sweep().await?;
+        self.release_a_redaction().await?;
         if self.cluster.shape.partitions == 1 && self.callers.one_in(CROWDS_ONE_IN) {
-            self.correct_one_of_a_sealed_crowd().await?;
+            self.release_one_of_a_sealed_crowd().await?;
         }
         if self.cluster.shape.retention <= SHORT_RETENTION {
             self.seal_a_cited_revision_that_has_expired().await?;
@@ -52,7 +50,7 @@ impl Stories {
         Ok(())
     }
 
-    /// A put that matches then is deleted for ever, but these have lost to a correction, which must stay public.
+    /// They have lost to a correction, and must withhold it all the same once the rule is in force.
     async fn send_late_copies_during_a_sweep(&self) -> Result<(), Failure> {
         let story = self.new_story();
         let id = filings::id(self.tick());
@@ -60,14 +58,36 @@ impl Stories {
         self.deliver(&id, draft(PUBLIC_DOCKET)).await?;
         let copies = async {
             for _ in 0..LATE_COPIES {
-                self.send(&id, 0).await?;
+                self.send_late_copy(&id, 0).await?;
             }
             Ok(())
         };
-        futures::try_join!(story.seal_docket(story.dockets[0], None), copies).map(drop)
+        futures::try_join!(story.seal_docket(story.dockets[0], None), copies)?;
+        self.send_late_copy(&id, 0).await?;
+        self.search_all_written(everything()).await.map(drop)
     }
 
-    /// No sweep can find the revision, so only the order itself can withhold it from the receipt.
+    /// The text is released before its vectors have come, and a hold and a receipt have the draft. A replay must change nothing.
+    async fn release_a_redaction(&self) -> Result<(), Failure> {
+        let (story, id) = (self.new_story(), filings::id(self.tick()));
+        let (docket, search) = (story.dockets[0], SearchRequest { receipt: true, ..everything() });
+        self.deliver(&id, draft(docket)).await?;
+        self.hold().await?;
+        self.search_all_written(search.clone()).await?;
+        let receipt = self.receipts.borrow().last().cloned().expect("it was just given");
+        story.seal_docket(docket, None).await?;
+        for has_vectors in [false, true] {
+            self.deliver(&id, Edit { revision: 2, docket, has_vectors }).await?;
+            self.decide(&id, Word::Public).await?;
+            self.search_all_written(search.clone()).await?;
+        }
+        self.send_late_copy(&id, 0).await?;
+        self.repeat_text(&id).await?;
+        self.callers.insist(async |client| self.open(client, receipt.clone()).await).await?;
+        self.search_all_written(search).await.map(drop)
+    }
+
+    /// No sweep can find the revision, so only the rule itself can withhold it from the receipt.
     async fn seal_a_cited_revision_that_has_expired(&self) -> Result<(), Failure> {
         let story = self.new_story();
         let mut receipts = Vec::new();
@@ -89,13 +109,13 @@ impl Stories {
     }
 
     /// Under a codebook, searches learn to skip the crowd's vectors, and must find one of them again.
-    async fn correct_one_of_a_sealed_crowd(&self) -> Result<(), Failure> {
+    async fn release_one_of_a_sealed_crowd(&self) -> Result<(), Failure> {
         let docket = self.docket_under_a_rule().await?;
         let id = filings::id(self.tick());
         self.deliver(&id, draft(PUBLIC_DOCKET)).await?;
         self.write_for_the_crowd(Index::Dense, |number| filings::put(Index::Dense, number, 1)).await?;
         sleep(TRAINING_TIME).await;
-        self.deliver(&id, correction(docket)).await?;
+        self.deliver(&id, Edit { has_vectors: false, ..draft(docket) }).await?;
         self.write_for_the_crowd(Index::Keyword, |number| Op::delete(filings::id(number), Revision(1)))
             .await?;
 
@@ -103,29 +123,26 @@ impl Stories {
         for _ in 0..self.cluster.shape.replicas {
             self.search_all_written(by_vector.clone()).await?;
         }
-        self.deliver(&id, correction(PUBLIC_DOCKET)).await?;
-        trace::add("story corrections in a sealed crowd".into(), 1);
-        self.search_all_written(by_vector).await
+        self.decide(&id, Word::Public).await?;
+        trace::add("story releases in a sealed crowd".into(), 1);
+        self.search_all_written(by_vector).await.map(drop)
     }
 
     async fn write_for_the_crowd(&self, index: Index, op: impl Fn(u64) -> Op) -> Result<(), Failure> {
         for batch in Vec::from_iter(CROWD.map(op)).chunks(CROWD_BATCH) {
-            self.write(index, batch.to_vec().into()).await?;
+            self.write(self.begin_call(), index, batch.to_vec().into()).await?;
         }
         Ok(())
     }
 
-    /// An erasure must then remove the vectors of the one, although no delete names them, and keep those of the other.
-    pub(super) async fn veil_two_and_correct_one(&self) -> Result<(), Failure> {
+    /// An erasure must then remove the one from all three indexes, and keep and count the other.
+    pub(super) async fn withhold_two_and_seal_one(&self) -> Result<(), Failure> {
         let docket = self.docket_under_a_rule().await?;
-        for dockets in [&[docket][..], &[docket, PUBLIC_DOCKET]] {
-            let id = filings::id(self.tick());
-            self.deliver(&id, draft(PUBLIC_DOCKET)).await?;
-            for &docket in dockets {
-                self.deliver(&id, correction(docket)).await?;
-            }
+        let ids = [self.tick(), self.tick()].map(filings::id);
+        for id in &ids {
+            self.deliver(id, draft(docket)).await?;
         }
-        Ok(())
+        self.decide(&ids[0], Word::Sealed).await
     }
 
     async fn docket_under_a_rule(&self) -> Result<u64, Failure> {
@@ -134,8 +151,8 @@ impl Stories {
         Ok(story.dockets[0])
     }
 
-    async fn search_all_written(&self, request: SearchRequest) -> Result<(), Failure> {
+    pub(super) async fn search_all_written(&self, request: SearchRequest) -> Result<Hits, Failure> {
         let request = SearchRequest { session: Some(self.session.get()), ..request };
-        self.callers.insist(async |client| self.send_search(client, request.clone()).await).await.map(drop)
+        self.callers.insist(async |client| self.send_search(client, request.clone()).await).await
     }
 }

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 
 use tidemark_core::{Commit, Index, PerIndex};
 
-use super::oracle::{Case, History, Tick};
+use super::{
+    history::{History, Tick},
+    oracle::{Case, Moment},
+};
 use crate::trace;
 
 /// One filing in an answer.
 #[derive(Clone, Copy, Debug)]
 pub struct Shown {
-    /// Of its keyword put.
-    pub number: u64,
+    /// Of its keyword put, unless only a vector was read.
+    pub number: Option<u64>,
     /// The lowest of the revisions that the answer used.
     pub least_revision: u64,
     /// When the request for its page began.
@@ -20,15 +23,15 @@ pub struct Shown {
 
 pub type Hits = BTreeMap<String, Shown>;
 
-/// Which filings an answer has to show, unless they are sealed.
+/// Which filings an answer has to show, unless they are hidden.
 #[derive(Clone, Debug)]
 pub enum Scope {
     /// Those that the indexes hold at these commits. A read of the keyword index has only that one.
     View(PerIndex<Option<Commit>>),
-    /// The hits that a receipt cites.
-    Receipt(Hits),
-    /// None, since a later page failed.
-    SomePages,
+    /// The hits that a receipt cites, and when it was given.
+    Receipt(Hits, Tick),
+    /// None, since a later page failed or only vectors were read.
+    Part,
 }
 
 pub struct Sight {
@@ -40,9 +43,14 @@ pub struct Sight {
 /// Returns the first fault of each filing.
 pub fn judge(history: &History, sights: &[Sight]) -> Vec<String> {
     let faults = history.cases().into_iter().filter_map(|(id, case)| {
+        let answers = case.texts().map(|text| case.check_answer(text));
+        let decisions = case.filing.decisions.iter().map(|it| case.check_decision(it));
+        if let Some(fault) = answers.chain(decisions).find_map(Result::err) {
+            return Some(format!("{fault}: {id}. {case:?}"));
+        }
         let (sight, fault) = sights.iter().find_map(|sight| Some((sight, sight.check(id, &case).err()?)))?;
         let place = match &sight.scope {
-            Scope::Receipt(cited) => format!("a receipt for {:?}", cited.get(id)),
+            Scope::Receipt(cited, _) => format!("a receipt for {:?}", cited.get(id)),
             scope => format!("{scope:?}"),
         };
         Some(format!(
@@ -56,64 +64,61 @@ pub fn judge(history: &History, sights: &[Sight]) -> Vec<String> {
 
 impl Sight {
     fn check(&self, id: &str, case: &Case) -> Result<(), &'static str> {
-        let fault = self.fault_if_absent(id, case);
-        trace::add("story hits that had to be shown".into(), fault.is_some().into());
+        let is_owed =
+            self.least_owed(id, case).is_some_and(|it| !case.may_be_hidden(it, self.moment(self.ended)));
+        trace::add("story hits that had to be shown".into(), is_owed.into());
+        if is_owed && !case.filing.decisions.is_empty() {
+            trace::add("story hits that had to be shown of filings with a decision".into(), 1);
+        }
         match self.hits.get(id) {
             Some(shown) => self.check_shown(shown, case),
-            None => fault.map_or(Ok(()), Err),
+            None if is_owed => Err("a public filing is hidden"),
+            None => Ok(()),
         }
     }
 
-    fn check_shown(&self, shown: &Shown, case: &Case) -> Result<(), &'static str> {
-        let put =
-            case.texts().find(|put| put.number == shown.number).ok_or("another filing's text is shown")?;
-        if case.must_be_hidden(put, shown.asked, self.ended) {
-            return Err("a sealed text is shown");
+    fn commit(&self) -> Option<Commit> {
+        if let Scope::View(at) = &self.scope { at.keyword } else { None }
+    }
+
+    fn moment(&self, asked: Tick) -> Moment {
+        let moment = Moment::at_any_commit(asked, self.ended);
+        self.commit().map_or(moment, |commit| moment.at(commit))
+    }
+
+    fn check_shown(
+        &self,
+        &Shown { number, least_revision, asked }: &Shown,
+        case: &Case,
+    ) -> Result<(), &'static str> {
+        if least_revision <= case.sealed_through(asked) {
+            return Err("a sealed revision is shown");
+        } else if case.is_withheld(least_revision, self.moment(asked)) {
+            return Err("a withheld revision is shown");
         }
-        if shown.least_revision <= case.deleted_through(shown.asked) {
-            return Err("a sealed vector is used");
-        }
-        if let Scope::View(PerIndex { keyword: Some(commit), .. }) = self.scope
-            && case.saved_at(Index::Keyword, commit).is_some_and(|saved| saved.version() > put.version())
+        let Some(number) = number else { return Ok(()) };
+        let text = case.texts().find(|put| put.number == number).ok_or("another filing's text is shown")?;
+        if let Scope::Receipt(_, cited) = self.scope
+            && case.is_ruled_out_of_receipt(text, cited, self.moment(asked))
         {
+            return Err("a receipt shows a later rule's match");
+        }
+        let saved = self.commit().and_then(|commit| case.saved_at(Index::Keyword, commit));
+        if saved.is_some_and(|saved| saved.version() > text.version()) {
             return Err("a correction is undone");
         }
         Ok(())
     }
 
-    /// Returns `None` if the filing may be sealed, or outside the scope.
-    fn fault_if_absent(&self, id: &str, case: &Case) -> Option<&'static str> {
-        let mut replaced = Vec::new();
-        let (texts, least_revision) = match &self.scope {
-            Scope::SomePages => return None,
-            Scope::Receipt(cited) => {
-                let cited = cited.get(id)?;
-                (Vec::from_iter(case.texts().filter(|put| put.number == cited.number)), cited.least_revision)
-            }
+    /// The lowest revision that the answer can have used, if the filing is surely in its scope.
+    fn least_owed(&self, id: &str, case: &Case) -> Option<u64> {
+        match &self.scope {
+            Scope::Part => None,
+            Scope::Receipt(cited, _) => Some(cited.get(id)?.least_revision),
             Scope::View(at) => {
-                let commit = at.keyword?;
-                let saved = case.saved_at(Index::Keyword, commit)?;
                 let pinned = Index::ALL.into_iter().filter_map(|index| Some((index, at[index]?)));
-                let revisions = pinned.map(|(index, at)| case.saved_at(index, at).map(|put| put.revision));
-                // An attempt that got no answer may have landed at any commit after its stamp.
-                let texts = case.texts().filter(|put| put.version() >= saved.version() && put.stamp < commit);
-                let texts = Vec::from_iter(texts);
-                let revision = texts.iter().map(|put| put.revision).fold(saved.revision, u64::max);
-                let replaced_in = |index| case.replaced_vector(index, at[index]?, revision, self.ended);
-                replaced.extend([Index::Dense, Index::Token].into_iter().filter_map(replaced_in));
-                (texts, revisions.min()??)
+                pinned.map(|(index, at)| case.saved_at(index, at).map(|put| put.revision)).min()?
             }
-        };
-        let is_public = texts.iter().all(|put| !case.may_be_hidden(put, self.ended));
-        let needs_vectors = matches!(&self.scope, Scope::View(at) if at.dense.is_some());
-        let has_vectors = !needs_vectors || least_revision > case.vectors_may_be_erased_through(self.ended);
-        let is_owed = is_public
-            && has_vectors
-            && least_revision > case.may_be_deleted_through(self.ended)
-            && !replaced.iter().any(|vector| case.may_be_a_drafts_vector(vector, self.ended));
-        is_owed.then(|| match replaced.iter().any(|vector| case.may_precede_its_veil(vector, self.ended)) {
-            true => "a correction's vectors from before the seal are hidden",
-            false => "a public filing is hidden",
-        })
+        }
     }
 }

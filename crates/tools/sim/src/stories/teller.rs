@@ -1,4 +1,5 @@
-//! Draws a story: a few filings that are edited, corrected and delivered again, while their dockets are sealed.
+//! Draws a story: a few filings that are edited, corrected and delivered again, while rules withhold
+//! their dockets and an admin decides on them.
 
 use std::cell::{Cell, RefCell, RefMut};
 
@@ -12,11 +13,11 @@ use tidemark_core::{Commit, Index, Revision};
 
 use super::{
     Stories,
-    oracle::{Case, Delete, EVERY_REVISION, Filing, NEVER, Order, Put, Tick},
+    history::{Call, Delete, EVERY_REVISION, Filing, NEVER, Put, Rule, Word},
 };
 use crate::{Client, Secret, filings, rules::lift, trace};
 
-/// No order matches it.
+/// No rule matches it.
 pub(super) const PUBLIC_DOCKET: u64 = 0;
 /// This keeps a long run cheap.
 const MAX_FILINGS: usize = 100;
@@ -29,20 +30,12 @@ pub(super) struct Edit {
     pub has_vectors: bool,
 }
 
-/// A rule that the story has yet to lift.
-struct Rule {
-    id: String,
-    /// In the history's orders.
-    place: usize,
-    /// An attempt to make it got no answer, and may make it again after its lift.
-    may_return: bool,
-}
-
 pub(super) struct Story<'a> {
     stories: &'a Stories,
     /// No other story uses them.
     pub dockets: [u64; 2],
-    rules: RefCell<Vec<Rule>>,
+    /// The id of each rule that it has yet to lift, and its place in the history.
+    rules: RefCell<Vec<(String, usize)>>,
 }
 
 impl Put {
@@ -63,7 +56,7 @@ fn docket_name(docket: u64) -> String {
     format!("docket-{docket}")
 }
 
-fn count(event: &str) {
+pub(super) fn count(event: &str) {
     trace::add(format!("story {event}"), 1);
 }
 
@@ -92,74 +85,91 @@ impl Stories {
         Story { stories: self, dockets: [self.tick(), self.tick()], rules: RefCell::default() }
     }
 
-    fn filing(&self, id: &str) -> RefMut<'_, Filing> {
+    pub(super) fn filing(&self, id: &str) -> RefMut<'_, Filing> {
         RefMut::map(self.history.borrow_mut(), |history| history.filings.entry(id.into()).or_default())
     }
 
-    fn order(&self, place: usize) -> RefMut<'_, Order> {
-        RefMut::map(self.history.borrow_mut(), |history| &mut history.orders[place])
+    fn rule(&self, place: usize) -> RefMut<'_, Rule> {
+        RefMut::map(self.history.borrow_mut(), |history| &mut history.rules[place])
     }
 
-    /// Repeats a change until it succeeds, and also says whether an earlier attempt may yet land.
-    async fn change<T>(
+    /// Repeats a change until it succeeds, and returns the answer with the call's ticks.
+    pub(super) async fn change<T>(
         &self,
-        call: impl AsyncFn(&Client) -> Result<T, Failure>,
-    ) -> Result<(T, bool), Failure> {
+        call: Call,
+        send: impl AsyncFn(&Client) -> Result<T, Failure>,
+    ) -> Result<(T, Call), Failure> {
         let may_land = Cell::new(false);
         let attempt = async |client: &Client| {
-            call(client).await.inspect_err(|failure| may_land.set(may_land.get() || failure.may_be_saved()))
+            send(client).await.inspect_err(|failure| may_land.set(may_land.get() || failure.may_be_saved()))
         };
-        Ok((self.callers.insist(attempt).await?, may_land.get()))
+        let (answer, saved) = (self.callers.insist(attempt).await?, self.tick());
+        Ok((answer, Call { saved, settled: if may_land.get() { NEVER } else { saved }, ..call }))
     }
 
-    /// Returns the answer, and the moment after which no attempt lands.
     pub(super) async fn write(
         &self,
+        call: Call,
         index: Index,
         request: WriteRequest,
-    ) -> Result<(WriteResponse, Tick), Failure> {
-        let (saved, may_land) =
-            self.change(async |client| client.write(index, request.clone()).await).await?;
+    ) -> Result<(WriteResponse, Call), Failure> {
+        let (saved, call) =
+            self.change(call, async |client| client.write(index, request.clone()).await).await?;
         self.session.set(self.session.get().merge(saved.session));
-        Ok((saved, if may_land { NEVER } else { self.tick() }))
+        Ok((saved, call))
+    }
+
+    pub(super) fn begin_call(&self) -> Call {
+        Call::sent_at(self.tick())
     }
 
     pub(super) async fn write_nothing(&self, index: Index) -> Result<Commit, Failure> {
-        Ok(self.write(index, WriteRequest::default()).await?.0.commit)
+        Ok(self.write(self.begin_call(), index, WriteRequest::default()).await?.0.commit)
     }
 
     async fn put(&self, id: &str, index: Index, Edit { revision, docket, .. }: Edit) -> Result<(), Failure> {
         let stamp = self.write_nothing(index).await?;
-        let sent = self.tick();
         let put = Put {
-            number: sent,
+            number: self.tick(),
             index,
             revision,
             docket,
             stamp,
-            sent,
-            saved: NEVER,
             commit: None,
-            settled: 0,
-            is_withheld: false,
+            calls: Vec::new(),
+            was_listed: None,
         };
         let place = self.filing(id).puts.len();
         self.filing(id).puts.push(put);
-        let answer = self.send(id, place).await?;
+        let answer = self.send(id, place, stamp).await?;
         let put = &mut self.filing(id).puts[place];
         put.commit = Some(answer.commit);
-        put.is_withheld = !answer.withheld.is_empty();
-        put.saved = self.tick();
+        put.was_listed = answer.unchecked.is_empty().then_some(!answer.withheld.is_empty());
         Ok(())
     }
 
-    /// Sends one of a filing's puts, for the first time or as a late copy.
-    pub(super) async fn send(&self, id: &str, place: usize) -> Result<WriteResponse, Failure> {
-        let put = self.filing(id).puts[place];
-        let request = WriteRequest { stamp: Some(put.stamp), ..vec![put.op(id)].into() };
-        let (answer, settled) = self.write(put.index, request).await?;
-        self.filing(id).puts[place].settled = settled.max(put.settled);
+    async fn send(&self, id: &str, place: usize, stamp: Commit) -> Result<WriteResponse, Failure> {
+        let (call, put) = (self.begin_call(), self.filing(id).puts[place].clone());
+        self.filing(id).puts[place].calls.push(call);
+        let request = WriteRequest { stamp: Some(stamp), ..vec![put.op(id)].into() };
+        let (answer, call) = self.write(call, put.index, request).await?;
+        self.filing(id).puts[place].calls[put.calls.len()] = call;
         Ok(answer)
+    }
+
+    pub(super) async fn send_late_copy(&self, id: &str, place: usize) -> Result<(), Failure> {
+        let stamp = self.filing(id).puts[place].stamp;
+        count("late copies");
+        self.send(id, place, stamp).await.map(drop)
+    }
+
+    /// As a writer that delivers the present text again, under a new stamp.
+    pub(super) async fn repeat_text(&self, id: &str) -> Result<(), Failure> {
+        let last = self.history.borrow().case(id).texts().map(Put::version).max();
+        let place = self.filing(id).puts.iter().position(|put| Some(put.version()) == last);
+        count("texts sent again");
+        let stamp = self.write_nothing(Index::Keyword).await?;
+        self.send(id, place.expect("it has a text"), stamp).await.map(drop)
     }
 
     pub(super) async fn deliver(&self, id: &str, edit: Edit) -> Result<(), Failure> {
@@ -167,27 +177,12 @@ impl Stories {
         futures::future::try_join_all(indexes.map(|index| self.put(id, index, edit))).await.map(drop)
     }
 
-    /// Sends the vectors that the erasure had a right to remove, as writers must for a correction that it has overtaken.
-    /// Any others that it has lost stay lost, and so are missed.
-    pub(super) async fn deliver_vectors_again(&self) -> Result<(), Failure> {
-        for index in [Index::Dense, Index::Token] {
-            let last = |(id, case): (&str, Case)| {
-                let &Put { revision, docket, .. } = case.puts(index).max_by_key(|put| put.version())?;
-                let may_be_erased = revision <= case.vectors_may_be_erased_through(self.tick());
-                may_be_erased.then(|| (id.to_owned(), Edit { revision, docket, has_vectors: true }))
-            };
-            let edits = Vec::from_iter(self.history.borrow().cases().into_iter().filter_map(last));
-            futures::future::try_join_all(edits.iter().map(|(id, edit)| self.put(id, index, *edit))).await?;
-        }
-        Ok(())
-    }
-
     async fn delete(&self, id: &str, through: u64) -> Result<(), Failure> {
-        let place = self.filing(id).deletes.len();
-        self.filing(id).deletes.push(Delete { through, sent: self.tick(), saved: NEVER });
+        let (place, call) = (self.filing(id).deletes.len(), self.begin_call());
+        self.filing(id).deletes.push(Delete { through, call });
         let index = Index::ALL[self.callers.draw(0..3) as usize];
-        self.write(index, vec![Op::delete(id, Revision(through))].into()).await?;
-        self.filing(id).deletes[place].saved = self.tick();
+        let (_, call) = self.write(call, index, vec![Op::delete(id, Revision(through))].into()).await?;
+        self.filing(id).deletes[place].call = call;
         Ok(())
     }
 
@@ -199,7 +194,7 @@ impl Stories {
         self.holds.borrow_mut().push(hold.at);
         let since = self.tick();
         for (id, shown) in self.search(self.callers.any_client(), Some(hold.at)).await.unwrap_or_default() {
-            self.filing(&id).held.entry(shown.number).or_insert(since);
+            self.filing(&id).held.entry(shown.number.expect("a hit has a text")).or_insert(since);
         }
         count("holds");
         Ok(())
@@ -212,12 +207,13 @@ impl Story<'_> {
         let callers = &stories.callers;
         let mut sources =
             Vec::from_iter((0..callers.draw(1..4)).map(|_| (filings::id(stories.tick()), Vec::new())));
-        for round in 0..callers.draw(3..8) {
+        let ids = Vec::from_iter(sources.iter().map(|(id, _)| String::clone(id)));
+        for round in 0..callers.draw(4..11) {
             let writers = sources.iter_mut().map(|(id, edits)| self.act_as_writer(id, edits));
             let writers = futures::future::try_join_all(writers);
             let operator = async {
                 callers.pause(60).await;
-                self.act_as_operator(round).await
+                self.act_as_operator(round, &ids).await
             };
             if callers.one_in(4) {
                 futures::try_join!(writers, operator)?;
@@ -239,16 +235,16 @@ impl Story<'_> {
             [docket, docket, other, PUBLIC_DOCKET, PUBLIC_DOCKET, PUBLIC_DOCKET][callers.draw(0..6) as usize];
         let revision = edits.last().map_or(0, |last| last.revision);
         let edit = match if edits.is_empty() { 0 } else { callers.draw(0..16) } {
-            0..2 => Edit { revision: revision + 1, docket, has_vectors: true },
-            2..4 => Edit { revision: revision + 1, docket, has_vectors: false },
-            4..10 => {
+            0..4 => Edit { revision: revision + 1, docket, has_vectors: true },
+            4 => Edit { revision: revision + 1, docket, has_vectors: false },
+            5..7 => return stories.repeat_text(id).await,
+            7..10 => {
                 count("corrections");
                 Edit { revision, docket, has_vectors: callers.one_in(6) }
             }
             10..13 => {
-                count("late copies");
                 let puts = stories.filing(id).puts.len() as u64;
-                return stories.send(id, callers.draw(0..puts) as usize).await.map(drop);
+                return stories.send_late_copy(id, callers.draw(0..puts) as usize).await;
             }
             13 => {
                 count("histories delivered again");
@@ -264,9 +260,20 @@ impl Story<'_> {
         stories.deliver(id, edit).await
     }
 
-    /// Seals get likelier as the story goes on, so that most have a history to act on.
-    async fn act_as_operator(&self, round: u64) -> Result<(), Failure> {
+    /// Rules get likelier as the story goes on, so that most have a history to act on.
+    async fn act_as_operator(&self, round: u64, ids: &[String]) -> Result<(), Failure> {
         let callers = &self.stories.callers;
+        if self.stories.history.borrow().rules.iter().any(|it| self.dockets.contains(&it.docket))
+            && callers.one_in(2)
+        {
+            let word = |_| {
+                [Word::Public, Word::Public, Word::Public, Word::Whole, Word::Sealed]
+                    [callers.draw(0..5) as usize]
+            };
+            return futures::future::try_join_all(ids.iter().map(|id| self.stories.decide(id, word(id))))
+                .await
+                .map(drop);
+        }
         match callers.draw(0..10 + round.min(3)) {
             0 => self.stories.hold().await,
             1 => {
@@ -274,8 +281,8 @@ impl Story<'_> {
                 callers.pause(3500).await;
                 Ok(())
             }
-            2..5 => self.lift().await,
-            5..8 => Ok(()),
+            2..4 => self.lift().await,
+            4..6 => Ok(()),
             _ => self.seal().await,
         }
     }
@@ -284,43 +291,37 @@ impl Story<'_> {
         let Self { stories, .. } = self;
         let callers = &stories.callers;
         let docket = self.dockets[usize::from(callers.one_in(4))];
-        let is_ruled = self.rules.borrow().iter().any(|rule| stories.order(rule.place).docket == docket);
-        let through = (is_ruled || callers.one_in(2)).then(|| callers.draw(1..4));
+        let through = callers.one_in(2).then(|| callers.draw(1..4));
         self.seal_docket(docket, through).await
     }
 
-    /// With no revision, it seals for ever.
+    /// Makes a rule. With no revision, that is for ever.
     pub(super) async fn seal_docket(&self, docket: u64, through: Option<u64>) -> Result<(), Failure> {
         let Self { stories, .. } = self;
         let callers = &stories.callers;
         let request = json!({"filter": {"docket": docket_name(docket)}, "through": through, "forever": through.is_none()});
         let request: SealOrderRequest = serde_json::from_value(request).expect("it is a request");
-        let begun = stories.tick();
+        let (call, through) = (stories.begin_call(), through.unwrap_or(EVERY_REVISION));
         let history = || stories.history.borrow_mut();
-        // A lift that got no answer may yet end a new rule with the same filter.
-        let may_be_lifted = history()
-            .orders
-            .iter()
-            .any(|it| (it.docket, it.through, it.gone) == (docket, EVERY_REVISION, NEVER));
-        if through.is_none() && may_be_lifted {
+        // The same rule may stand still, or a lift that got no answer may yet end a new one.
+        if history().rules.iter().any(|it| (it.docket, it.through, it.gone) == (docket, through, NEVER)) {
             return Ok(());
         }
-        let place = history().orders.len();
-        history().orders.push(Order {
+        let place = history().rules.len();
+        let [swept, stands_until, gone] = [NEVER; 3];
+        history().rules.push(Rule {
             docket,
-            through: through.unwrap_or(EVERY_REVISION),
-            begun,
-            swept: NEVER,
-            stands_until: through.map_or(NEVER, |_| begun),
-            gone: NEVER,
+            through,
+            begun: call.sent,
+            swept,
+            stands_until,
+            gone,
+            may_return: true,
         });
-        let (mut answer, may_return) =
-            stories.change(async |it| send_order(it, request.clone()).await).await?;
-        self.rules.borrow_mut().extend(answer.rule.take().map(|rule| Rule {
-            id: rule.id,
-            place,
-            may_return,
-        }));
+        let (mut answer, call) =
+            stories.change(call, async |it| send_order(it, request.clone()).await).await?;
+        stories.rule(place).may_return = call.settled == NEVER;
+        self.rules.borrow_mut().push((answer.rule.take().expect("an order makes a rule").id, place));
         if callers.one_in(6) {
             count("sweeps left to the cluster");
             if callers.one_in(2) {
@@ -332,11 +333,8 @@ impl Story<'_> {
             let request = SealOrderRequest { cursor: answer.cursor, ..request.clone() };
             answer = callers.insist(async |client| send_order(client, request.clone()).await).await?;
         }
-        stories.order(place).swept = stories.tick();
-        if through.is_some() && !may_return {
-            stories.order(place).gone = stories.tick();
-        }
-        count(if through.is_some() { "seals through a revision" } else { "seals for ever" });
+        stories.rule(place).swept = stories.tick();
+        count(if through == EVERY_REVISION { "rules for ever" } else { "rules through a revision" });
         stories.glance().await;
         Ok(())
     }
@@ -352,11 +350,12 @@ impl Story<'_> {
 
     pub(super) async fn lift(&self) -> Result<(), Failure> {
         let Self { stories, .. } = self;
-        let Some(rule) = self.rules.borrow_mut().pop() else { return Ok(()) };
-        stories.order(rule.place).stands_until = stories.tick();
-        let ((), may_land) = stories.change(async |client| lift(client, rule.id.clone()).await).await?;
-        if !rule.may_return && !may_land {
-            stories.order(rule.place).gone = stories.tick();
+        let Some((id, place)) = self.rules.borrow_mut().pop() else { return Ok(()) };
+        let call = stories.begin_call();
+        stories.rule(place).stands_until = call.sent;
+        let ((), call) = stories.change(call, async |client| lift(client, id.clone()).await).await?;
+        if !stories.rule(place).may_return {
+            stories.rule(place).gone = call.settled;
         }
         count("lifts");
         Ok(())

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use serde_json::json;
-use tidemark_api::{Op, ReadRequest, SealRuleRequest, Session};
+use tidemark_api::{ErasurePhase, Op, ReadRequest, SealRuleRequest, Session};
 use tidemark_check::Gateway;
 use tidemark_core::{Commits, Condition, Filter, Index, Revision, Scalar, Timestamp};
 use tidemark_env::{Clock, Disk, state_file};
@@ -21,6 +21,7 @@ use crate::{
     beyond_the_copies::{force_recovery, try_opening_past_down_shards},
     old_disks::until_closed,
     support::*,
+    withheld_rows::{settle_all, until_erasure_is},
 };
 
 /// Longer than the log keeps a commit that two replicas have saved.
@@ -279,18 +280,18 @@ async fn an_index_gets_back_its_own_delete_though_another_index_has_the_same() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_handover_brings_back_no_vectors_of_a_veiled_filing_that_was_erased_meanwhile() {
-    hand_over_veiled_vectors(Return::AfterErasure).await;
+async fn a_handover_brings_back_no_vectors_of_a_sealed_filing_that_was_erased_meanwhile() {
+    hand_over_settled_vectors(Return::AfterErasure).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_erasure_takes_veiled_vectors_that_are_handed_over_while_it_deletes() {
-    hand_over_veiled_vectors(Return::WhileDeleting).await;
+async fn an_erasure_takes_sealed_vectors_that_are_handed_over_while_it_deletes() {
+    hand_over_settled_vectors(Return::WhileDeleting).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_erasure_names_veiled_vectors_that_were_handed_over_before_it_and_the_next_takes_them() {
-    hand_over_veiled_vectors(Return::BeforeErasure).await;
+async fn an_erasure_takes_sealed_vectors_that_were_handed_over_before_it() {
+    hand_over_settled_vectors(Return::BeforeErasure).await;
 }
 
 /// When the witness starts.
@@ -301,7 +302,7 @@ enum Return {
     AfterErasure,
 }
 
-async fn hand_over_veiled_vectors(when: Return) {
+async fn hand_over_settled_vectors(when: Return) {
     let (kept, lost) = (Secret(5), Secret(1001));
     let story =
         Story::after_recovery(Shape { partitions: 1, replicas: 3, ..Shape::default() }, async |client| {
@@ -316,7 +317,7 @@ async fn hand_over_veiled_vectors(when: Return) {
     for secret in [kept, lost] {
         correct_text(client, secret.0, "a draft", "sealed").await;
     }
-    client.call(|it| async move { it.remove_writer(Index::Keyword, "forced-recovery").await }).await.unwrap();
+    settle_all(client, "sealed", false).await;
     if when != Return::AfterErasure {
         for shard in story.cluster.with_role(Role::Shard).iter().filter(|it| **it != story.witness) {
             story.cluster.kill(shard);
@@ -325,15 +326,9 @@ async fn hand_over_veiled_vectors(when: Return) {
         sleep(seconds(20)).await;
     }
     let erase = async || client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
-    let spared = async || {
-        let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.unwrap();
-        erasure.finished.map(|_| erasure.spared).ok_or("not yet")
-    };
     if when == Return::BeforeErasure {
         story.cluster.boot(&story.witness);
         sleep(seconds(5)).await;
-        erase().await;
-        assert_eq!(within(seconds(200), spared).await.unwrap(), [filings::id(lost.0)]);
     }
     if when == Return::WhileDeleting {
         // Giving this delete to the other indexes makes the phase last for over a second.
@@ -343,13 +338,13 @@ async fn hand_over_veiled_vectors(when: Return) {
     if when == Return::WhileDeleting {
         story.cluster.boot(&story.witness);
     }
-    within(seconds(200), spared).await.unwrap();
+    assert_eq!(until_erasure_is(client, ErasurePhase::Finished).await.withheld, Some(0));
     if when == Return::AfterErasure {
         story.cluster.boot(&story.witness);
     }
     story.until_healthy().await;
     for secret in [kept, lost] {
-        secret.ensure_gone(&story.cluster).expect("veiled content stayed");
+        secret.ensure_gone(&story.cluster).expect("sealed content stayed");
     }
 }
 

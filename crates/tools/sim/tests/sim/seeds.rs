@@ -44,6 +44,11 @@ fn stories_of_seals_and_corrections_end_rightly() {
         "story replicas that lag",
         "story sweeps left to the cluster",
         "story imports of seals",
+        "story decisions public taken",
+        "story decisions public refused",
+        "story decisions whole taken",
+        "story decisions sealed taken",
+        "story hits that had to be shown of filings with a decision",
         "story seals of a cited revision that had expired",
     ] {
         assert!(summary.contains(path), "no seed reached {path:?}:\n{summary}");

@@ -33,7 +33,12 @@ impl World {
                         read(store, view, index, 0..self.revisions.len() as u32),
                     )
                 };
-                (search.run(store, view), Index::ALL.map(of_index), store.progress().documents)
+                let (mut gathered, indexes) = (search.run(store, view), PerIndex::from_fn(of_index));
+                // With no vector to find, a store surveys its cells only if it has yet to merge some dead rows away.
+                if indexes.dense.1.iter().all(|held| held.revision.is_none()) {
+                    gathered.report.iter_mut().for_each(|report| report.survey = None);
+                }
+                (gathered, indexes, store.progress().documents)
             };
             assert_eq!(answers(&child), answers(&native), "{slots:?} at {view:?}");
         }
