@@ -50,8 +50,8 @@ pub use seals::{
     SealRuleList, SealRuleRequest, SealRuleResponse, Sweep, SweepProgress, WithholdRequest,
 };
 pub use search::{
-    CollapseBy, Direction, Hit, Passage, Ranking, Reason, Scores, SearchRequest, SearchResponse, Snippet,
-    Stage, Stages, StarPage, Syntax, Warning, WarningCode,
+    CollapseBy, Direction, Hit, Part, Passage, Ranking, Reason, Scores, SearchRequest, SearchResponse,
+    Snippet, Stage, Stages, StarPage, Syntax, Warning, WarningCode,
 };
 pub use session::Session;
 pub use status::{
