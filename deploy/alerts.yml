@@ -116,11 +116,12 @@ groups:
         for: 1m
         annotations:
           summary: No running log node has some of the {{ $labels.index }} index's puts. Run tidemark admin lost-batches.
-      - alert: TidemarkDoubts
-        expr: max(tidemark_doubts) > 0
+      # A rule's filings may stay withheld for years, so only new ones call for a look.
+      - alert: TidemarkNewlyWithheld
+        expr: max(tidemark_doubts) > max(min_over_time(tidemark_doubts[1h]))
         for: 5m
         annotations:
-          summary: Some filings are withheld until an admin says whether they are sealed. Run `tidemark seals doubts`.
+          summary: More filings are withheld than within the last hour. Run `tidemark seals withheld`.
       - alert: TidemarkBackupNotFollowing
         expr: max by (backup) (tidemark_backup_lag_commits) > 1000
         for: 1m
