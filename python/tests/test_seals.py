@@ -19,28 +19,48 @@ def readable(client, *ids):
     return [held.id for held in client.read("keyword", ids) if held.text is not None]
 
 
-def test_a_seal_through_a_revision_leaves_later_filings(client):
+def put_withheld(client, id, revision=1, **fields):
+    with pytest.raises(Withheld, match=id):
+        client.write("keyword", [Put(id, revision, text="x", fields=fields)], wait="searchable")
+
+
+def listed(client, *ids):
+    return [filing for filing in client.withheld() if filing["id"] in ids]
+
+
+def test_a_rule_through_a_revision_leaves_later_revisions(client):
     put(client, "a", docket="one")
     assert client.seal({"docket": "one"}, through=1) == [{"id": "a", "revision": 1}]
-    put(client, "b", docket="one")
-    assert readable(client, "a", "b") == ["b"]
+    put_withheld(client, "b", docket="one")
+    client.write("keyword", [Put("a", 2, text="x", fields={"docket": "one"})], wait="searchable")
+    assert readable(client, "a", "b") == ["a"]
 
 
-def test_a_rule_seals_later_filings_until_it_is_lifted(client):
+def test_a_rule_withholds_later_filings_until_it_is_lifted(client):
     client.seal({"docket": "two"}, through="forever")
-    put(client, "c", docket="two")
-    [rule] = client.seal_rules()
+    put_withheld(client, "c", docket="two")
+    [rule] = [rule for rule in client.seal_rules() if rule["filter"] == {"docket": ["two"]}]
     client.lift_seal_rule(rule["id"])
     put(client, "d", docket="two")
-    assert readable(client, "c", "d") == ["d"]
+    assert (readable(client, "c", "d"), client.old_seals()) == (["d"], [])
 
 
-def test_a_seal_names_the_filings_that_it_cannot_judge(client):
+def test_a_rule_withholds_the_filings_that_it_may_mean(client):
     put(client, "e", filed="1950-04-02")
     put(client, "f", filed="4/2/1950")
-    with pytest.raises(TidemarkError, match=r'still shown.*"f"'):
-        client.seal({"filed": {"gte": "1950-01-01", "lte": "1950-12-31"}}, through=1)
-    assert readable(client, "e", "f") == ["f"]
+    withheld = client.seal({"filed": {"gte": "1950-01-01", "lte": "1950-12-31"}}, through=1)
+    assert (sorted(filing["id"] for filing in withheld), readable(client, "e", "f")) == (["e", "f"], [])
+
+
+def test_another_text_of_the_caught_revision_is_released_only_whole(client):
+    client.seal({"docket": "four"}, through="forever")
+    put_withheld(client, "edited", docket="four")
+    put_withheld(client, "edited", docket="open")
+    with pytest.raises(TidemarkError, match=r"higher revision.*\['edited'\]"):
+        client.settle(listed(client, "edited"), "public")
+    assert readable(client, "edited") == []
+    client.settle(listed(client, "edited"), "public", whole=True)
+    assert readable(client, "edited") == ["edited"]
 
 
 def test_a_seal_without_an_extent_is_refused(client):
@@ -80,10 +100,10 @@ def test_an_admin_settles_the_withheld_filings_that_have_not_changed(client):
         assert {(put.id, put.cause) for put in raised.value.puts} == {(id, "value") for id in ids}
 
     withhold(ids, 1)
-    listed = {filing["id"]: filing for filing in client.doubts()}
+    seen = {filing["id"]: filing for filing in client.doubts()}
     withhold(["changed"], 2)
-    client.settle([listed["sealed"]], "sealed")
+    client.settle([seen["sealed"]], "sealed")
     with pytest.raises(TidemarkError, match=r"not settled: \['changed'\]"):
-        client.settle([listed["public"], listed["changed"]], "public")
+        client.settle([seen["public"], seen["changed"]], "public")
     assert readable(client, *ids) == ["public"]
-    assert [filing["id"] for filing in client.doubts() if filing["id"] in ids] == ["changed"]
+    assert [filing["id"] for filing in listed(client, *ids)] == ["changed"]

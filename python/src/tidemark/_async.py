@@ -49,8 +49,10 @@ class AsyncClient(BaseClient[AsyncConnections]):
     end_hold = _awaited(Calls.end_hold)
     seal = _awaited(Calls.seal)
     seal_rules = _awaited(Calls.seal_rules)
+    old_seals = _awaited(Calls.old_seals)
     lift_seal_rule = _awaited(Calls.lift_seal_rule)
-    doubts = _awaited(Calls.doubts)
+    withheld = _awaited(Calls.withheld)
+    doubts = withheld
     settle = _awaited(Calls.settle)
     holds_to_erase = _awaited(Calls.holds_to_erase)
     erase = _awaited(Calls.erase)

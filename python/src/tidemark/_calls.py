@@ -368,11 +368,10 @@ class Calls:
         yield from self.send("DELETE", f"/v1/holds/{path_part(id)}")
 
     def seal(self, filter: Mapping[str, Any], *, through: int | Literal["forever"]) -> Call[list[Json]]:
-        """Seals what `filter` matches, and returns once none of it can be shown. It cannot be undone.
+        """Makes a rule that withholds what `filter` matches, now or later, and returns once that is hidden.
 
-        "forever" also leaves a rule, which seals later matches. The result has the `id` and `revision` of
-        each filing that this call was told of. A filing whose revision is above `through` is still shown.
-        If the seal leaves filings that the filter might have meant, the error `values_in_doubt` names them.
+        It destroys nothing, and stands until it is lifted. The result has the `id` and `revision` of each
+        match so far. A filing whose revision is above `through` is still shown.
         """
         order: Json = {"filter": filter} | (
             {"forever": True} if through == "forever" else {"through": through}
@@ -386,14 +385,18 @@ class Calls:
         return documents
 
     def seal_rules(self) -> Call[list[Json]]:
-        """Each rule's `id`, `filter`, `created` and `swept`, oldest first."""
+        """Each rule's `id`, `filter`, `created`, `swept` and any `through`, oldest first."""
         return list((yield from self.send("GET", "/v1/seal-rules"))["rules"])
 
+    def old_seals(self) -> Call[list[Json]]:
+        """The seals by filter that had ended before 0.6.0. Each withholds puts until its `id` is lifted."""
+        return list((yield from self.send("GET", "/v1/seal-rules")).get("old_seals", []))
+
     def lift_seal_rule(self, id: str) -> Call[None]:
-        """Stops a rule from sealing later filings. What it has sealed stays sealed."""
+        """Ends a rule or an old seal. What it has withheld stays withheld."""
         yield from self._change("keyword", "DELETE", f"/v1/seal-rules/{path_part(id)}")
 
-    def doubts(self) -> Call[list[Json]]:
+    def withheld(self) -> Call[list[Json]]:
         """The filings that are withheld until an admin settles them, each with its `id` and `doubts`."""
         filings: list[Json] = []
         after = ""
@@ -404,17 +407,34 @@ class Calls:
                 return filings
             after = f"?cursor={path_part(page['cursor'])}"
 
-    def settle(self, filings: Iterable[Json], finding: Literal["public", "sealed"]) -> Call[None]:
-        """Settles filings as `doubts` listed them. It leaves any that have changed since, and then raises."""
+    def settle(
+        self, filings: Iterable[Json], finding: Literal["public", "sealed"], *, whole: bool = False
+    ) -> Call[None]:
+        """Settles filings as `withheld` listed them.
+
+        "public" shows the listed revision and later ones, or with `whole` all that is not sealed. "sealed"
+        seals the listed revision and earlier ones for good. It leaves a filing that has changed since, or
+        that `needs_revision`, and then raises.
+        """
         filings = list(filings)
         changed: set[str] = set()
+        refused: set[str] = set()
         for start in range(0, len(filings), SETTLED_AT_ONCE):
             looks = [filing["look"] for filing in filings[start : start + SETTLED_AT_ONCE]]
-            body = encode({"finding": finding, "looks": looks})
-            changed.update((yield from self.send("POST", "/v1/doubts/settle", body, writes=True))["changed"])
-        if changed:
-            ids = [filing["id"] or filing["key"] for filing in filings if filing["key"] in changed]
-            error = TidemarkError(f"these have changed since they were listed, and are not settled: {ids}")
+            body = encode({"finding": finding, "whole": whole, "looks": looks})
+            answer = yield from self.send("POST", "/v1/doubts/settle", body, writes=True)
+            changed.update(answer["changed"])
+            refused.update(answer["refused"])
+        failures = [
+            f"{cause}, and are not settled: {[it['id'] or it['key'] for it in filings if it['key'] in keys]}"
+            for cause, keys in [
+                ("these have changed since they were listed", changed - refused),
+                ("these need a text under a higher revision, or `whole`", refused),
+            ]
+            if keys
+        ]
+        if failures:
+            error = TidemarkError("; ".join(failures))
             error.transient = False
             raise error
 

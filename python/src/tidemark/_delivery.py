@@ -258,9 +258,9 @@ def _excuse_replaced(entries: list[Entry]) -> None:
 def _failure(entries: list[Entry]) -> TidemarkError | None:
     if lost := [entry.op for entry in entries if entry.outcome == "lost"]:
         return NotSaved(
-            "these puts have lost to a veil, or to another put of their revision, which may be a later "
-            f"correction: {_some([put.id for put in lost])}. All else is saved. "
-            "Write them again if they are still wanted. A veil may need a higher revision",
+            "these puts have lost to another put of their revision, which may be a later correction: "
+            f"{_some([put.id for put in lost])}. All else is saved. "
+            "Write them again if they are still wanted",
             lost,
         )
     withheld = [entry.outcome for entry in entries if isinstance(entry.outcome, WithheldPut)]

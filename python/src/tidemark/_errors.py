@@ -42,8 +42,8 @@ class Withheld(TidemarkError):
 
     def __str__(self) -> str:
         return (
-            "these puts are saved, but may be sealed, and are withheld until an admin settles them: "
-            f"{[put.id for put in self.puts[:10]]}, {len(self.puts)} in all. See `tidemark seals doubts`"
+            "these puts are saved, but are withheld until an admin settles them: "
+            f"{[put.id for put in self.puts[:10]]}, {len(self.puts)} in all. See `tidemark seals withheld`"
         )
 
 

@@ -45,8 +45,10 @@ class Client(BaseClient[Connections]):
     end_hold = _blocking(Calls.end_hold)
     seal = _blocking(Calls.seal)
     seal_rules = _blocking(Calls.seal_rules)
+    old_seals = _blocking(Calls.old_seals)
     lift_seal_rule = _blocking(Calls.lift_seal_rule)
-    doubts = _blocking(Calls.doubts)
+    withheld = _blocking(Calls.withheld)
+    doubts = withheld
     settle = _blocking(Calls.settle)
     holds_to_erase = _blocking(Calls.holds_to_erase)
     erase = _blocking(Calls.erase)

@@ -18,8 +18,6 @@ pub enum ErrorCode {
     NotFound,
     /// `at` or `cursor` is older than `session`.
     SessionAhead,
-    /// A seal by filter holds, but has left filings that it might have meant. Or a rule might have meant a batch's put.
-    ValuesInDoubt,
     /// A put without `stamp` has other content than the index holds under its revision.
     NeedsStamp,
     /// The commit is no longer kept.
@@ -41,7 +39,7 @@ impl ErrorCode {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::SessionAhead | Self::NeedsStamp | Self::ValuesInDoubt => 409,
+            Self::SessionAhead | Self::NeedsStamp => 409,
             Self::ViewExpired => 410,
             Self::TooLarge => 413,
             Self::IndexLagging | Self::Overloaded | Self::HoldBudget => 429,

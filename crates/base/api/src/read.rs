@@ -139,7 +139,4 @@ pub struct ListedDocument {
     /// The index holds a later put, which does not match.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub replaced: bool,
-    /// The writers are delivering again, and may yet bring a later put.
-    #[serde(default, skip_serializing_if = "Not::not")]
-    pub may_be_replaced: bool,
 }

@@ -135,6 +135,14 @@ pub struct SealRuleList {
     pub old_seals: Vec<OldSeal>,
 }
 
+impl SealRuleList {
+    pub fn find(self, id: &str) -> Option<Lifted> {
+        let rule = self.rules.into_iter().find(|it| it.id.eq_ignore_ascii_case(id));
+        let old = self.old_seals.into_iter().find(|it| it.id.eq_ignore_ascii_case(id));
+        rule.map(Lifted::Rule).or(old.map(Lifted::OldSeal))
+    }
+}
+
 /// `POST /v1/receipts/withhold`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -195,7 +203,7 @@ pub struct SealQuery {
 pub struct SealPage {
     /// May be empty before the last page.
     pub seals: Vec<Seal>,
-    /// The seals by filter that have left no rule, and that bind receipts. Only `POST /v1/seals` reads them.
+    /// Rules, lifts, withholdings and releases. Only `POST /v1/seals` reads them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub past_seals: Vec<String>,
     /// Null after the last page.

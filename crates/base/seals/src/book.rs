@@ -200,6 +200,11 @@ impl OrderBook {
         !self.standing.is_empty() || self.ended.values().any(EndedOrder::stands)
     }
 
+    /// How many orders have ended, and how many there are in all.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.ended.len(), self.ended.len() + self.standing.len())
+    }
+
     pub fn standing(&self) -> impl ExactSizeIterator<Item = &StandingOrder> {
         self.standing.values()
     }

@@ -1,16 +1,16 @@
-//! Veils, doubts, orders and ends as text, for seals files and the audit log.
+//! Doubts, releases, orders and ends as text, for seals files and the audit log.
 
 use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    DocKey, Doubt, Filter, Revision, Scalar, Sealing, Settled,
+    Digest, DocKey, Doubt, FilingFact, Filter, Revision, Scalar, Sealing, Settled, Veil,
     limits::{MAX_ID_BYTES, MAX_REVISION},
     short_hash,
 };
 
-use crate::{EndedOrder, ExportedVeil, RuleId, StandingOrder, Veil};
+use crate::{EndedOrder, RuleId, StandingOrder};
 
 /// No text of an earlier release has a colon.
 const PREFIX: &str = "f:";
@@ -18,16 +18,26 @@ const PREFIX: &str = "f:";
 /// Its text is one word: a prefix, and base64. That ends in a checksum, because a damaged fact would seal the wrong thing for good.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Fact {
+    /// Only from 0.4.0 and 0.5.0.
     Veil(Veil),
     Standing(StandingOrder),
     Ended(EndedOrder),
+    /// Only from 0.5.0.
     ExportedVeil(ExportedVeil),
     /// One that is open.
     Doubt(Doubt),
-    /// An admin has ended a doubt so.
+    /// A release, or any settlement of 0.5.0.
     FoundPublic(Settled),
-    /// A settlement without a doubt: an ended order's [clearance](crate::OrderId::clearance), or the trace of a docket.
+    /// Only from 0.5.0.
     Note(Settled),
+}
+
+/// The rest of it is only there for the checksum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExportedVeil {
+    veil: Veil,
+    shown: Option<Digest>,
+    is_imported: bool,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -35,6 +45,18 @@ pub enum Fact {
 pub struct InvalidFact;
 
 impl Fact {
+    /// What a keyword record carries for it, unless it is an order. It has no id, since no erasure would reach that.
+    pub fn of_filing(&self) -> Option<FilingFact> {
+        match self {
+            Self::Veil(veil) | Self::ExportedVeil(ExportedVeil { veil, .. }) => {
+                Some(Doubt::of_veil(veil).into())
+            }
+            Self::Doubt(doubt) => Some(Doubt { id: None, ..doubt.clone() }.into()),
+            &Self::FoundPublic(settled) | &Self::Note(settled) => Some(settled.into()),
+            Self::Standing(_) | Self::Ended(_) => None,
+        }
+    }
+
     /// Whether a cluster could have made it. A checksum shows only that it has not changed since someone wrote it.
     pub(crate) fn is_lawful(&self) -> bool {
         let is_revision = |revision: Revision| (1..=MAX_REVISION).contains(&revision.0);

@@ -7,7 +7,7 @@ use std::{fmt, num::ParseIntError, ops::RangeInclusive, str::FromStr, sync::Arc}
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Digest, Filter, HashedFilter, OrderRef, Revision, Timestamp, limits::MAX_REVISION,
+    Commit, CommitStamp, Filter, HashedFilter, OrderRef, Revision, Timestamp, limits::MAX_REVISION,
     short_hash,
 };
 
@@ -68,11 +68,6 @@ impl OrderId {
 
     pub(crate) fn has_new_nonce(self) -> bool {
         self.nonce & !Self::RANDOM_BITS == Self::NEW
-    }
-
-    /// The nonce of a settlement which says that this ended order did not cover a put with this digest.
-    pub fn clearance(self, digest: Digest) -> u64 {
-        short_hash(&(self, digest))
     }
 }
 
@@ -248,16 +243,6 @@ impl EndedOrder {
             End::Withdrawn | End::Recorded | End::Imported(_) | End::Lifted(_) => self.end,
         };
         Self { end, ..self.clone() }
-    }
-
-    /// Whether it was imported after this commit, and may or may not have covered a match that was shown then.
-    pub fn was_imported_after(&self, commit: Commit) -> bool {
-        commit < self.binds_before
-            && match self.end {
-                End::Unswept | End::Imported(None) => true,
-                End::Swept(swept) | End::Imported(Some(swept)) => swept <= commit,
-                End::Withdrawn | End::Earlier(_) | End::Recorded | End::Lifted(_) => false,
-            }
     }
 
     pub fn awaits_sweep(&self) -> bool {

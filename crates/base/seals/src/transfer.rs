@@ -1,12 +1,12 @@
 //! Facts on their way from one cluster to another, in a seals file or an audit log.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use tidemark_core::Commit;
 
 use crate::{
-    End, EndedOrder, EndedOrders, Fact, InvalidFact, OrderBook, Orders, Row, StandingOrder, StandingOrders,
+    Fact, InvalidFact,
     earlier::{PastSeal, Reach},
 };
 
@@ -61,48 +61,11 @@ fn past_seal(text: &str) -> Option<PastSeal> {
     Some(PastSeal { id, filter, through, ended, swept_before, reach: Reach { commit, time: Some(ended) } })
 }
 
-impl EndedOrder {
-    /// Whether a history that writers deliver again may have a revision which it covered. Nothing would hide that revision,
-    /// so a cluster that is filled anew stays closed until they have caught up.
-    pub fn may_cover_replays(&self) -> bool {
-        self.end != End::Withdrawn
-    }
-}
-
-impl EndedOrders {
-    /// Whether one of them covered this row, if it is from before the order.
-    pub fn may_cover_replayed(&self, row: &Row) -> bool {
-        let covers = |order: &EndedOrder| order.may_cover_replays() && row.version.revision <= order.through;
-        self.matching(row.fields).iter().any(|(order, _)| covers(order))
-    }
-}
-
-impl OrderBook {
-    /// How many orders have ended, and how many there are in all.
-    pub fn counts(&self) -> (usize, usize) {
-        (self.ended.len(), self.ended.len() + self.standing.len())
-    }
-}
-
-impl Orders {
-    /// A backup's orders, for judging its rows as a cluster does that has been given them.
-    pub fn restored(mut standing: Vec<StandingOrder>, mut ended: Vec<EndedOrder>) -> Self {
-        for order in &mut standing {
-            order.is_swept_by_ancestor = order.swept_at.is_some();
-        }
-        standing.sort_by_key(|it| it.order.id);
-        ended.sort_by_key(|it| it.id);
-        let standing = Arc::new(StandingOrders::new(0, standing));
-        Self { standing, ended: Arc::new(EndedOrders::new(0, ended)) }
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use tidemark_core::{DocKey, Revision};
+    use tidemark_core::{DocKey, Revision, Veil};
 
     use super::*;
-    use crate::Veil;
 
     #[test]
     fn a_word_that_is_cut_short_is_not_taken_for_another_clusters() {

@@ -1,13 +1,12 @@
-//! Reading the orders to seal by filter, which the keyword index's sequencer keeps, and the filings that are judged by them.
+//! Reading the orders to seal by filter, which the keyword index's sequencer keeps.
 
 mod audit;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DocKey, PutVersion, SLOTS};
-use tidemark_requests::{FilingRows, Standing};
-use tidemark_seals::{Edition, EndedOrders, Orders, OwnFiling, OwnRow, Row, RuleId, Seals, StandingOrders};
+use tidemark_core::{DocKey, SLOTS};
+use tidemark_seals::{Edition, EndedOrders, Orders, RuleId, StandingOrders};
 
 pub use self::audit::LastEvents;
 use crate::Call;
@@ -38,36 +37,6 @@ pub struct GetOrdersOf(pub RuleId);
 impl Call for GetOrdersOf {
     const METHOD: u16 = 341;
     type Reply = Orders;
-}
-
-/// What a shard says of a filing in one view.
-pub struct Found {
-    pub key: DocKey,
-    pub rows: Option<FilingRows>,
-    pub standing: Standing,
-}
-
-impl Found {
-    pub fn filing(&self) -> OwnFiling<'_> {
-        let Self { key, rows, standing } = self;
-        let readable = rows.iter().flat_map(|it| &it.rows).map(|it| OwnRow {
-            row: Row { key: *key, version: it.version, fields: &it.fields },
-            digest: it.digest,
-            is_held: it.is_held,
-        });
-        OwnFiling {
-            key: *key,
-            id: rows.as_ref().map(|it| &*it.id),
-            rows: readable.collect(),
-            held: standing
-                .held
-                .keyword
-                .map(|revision| PutVersion { revision, stamp: standing.stamps.keyword }),
-            seals: Seals { deleted: standing.sealed, veils: &standing.veils },
-            doubts: &standing.doubts,
-            settled: &standing.settled,
-        }
-    }
 }
 
 /// Where a pass over all filings goes on. It takes the slots in turn, which a split does not change.

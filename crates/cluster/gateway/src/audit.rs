@@ -28,7 +28,6 @@ const REPEATED_BYTES: usize = 256;
 pub const ABOUT_TO: &str = "about to ";
 pub const DELETE: &str = "delete";
 pub const AND_MORE: &str = "and the rest of its list";
-pub const IF_UNCHANGED: &str = "(if-unchanged)";
 pub const NOT_SAVED: &str = "not saved";
 pub const KEEP_ORDER: &str = "keep seal order";
 pub const END_ORDER: &str = "withhold from receipts";
@@ -50,13 +49,11 @@ impl Audit {
 
     /// Writes nothing if the list is empty.
     pub fn of_deletes(index: Index, deletes: &DeleteList) -> Self {
-        let lines = || deletes.deletes.iter().chain(&deletes.veils);
+        let lines = || deletes.deletes.iter().chain(&deletes.facts);
         let mut audit = Self::announce(lines().map(|line| (DELETE, format!("{index}:{}", line.entries))));
         let abridge = |Line { entries, first_bytes }: &Line| {
-            // An import must know the outcome of each delete that a later put could have turned away.
-            (entries.len() > first_bytes + REPEATED_BYTES
-                && !(index == Index::Keyword && entries.contains(IF_UNCHANGED)))
-            .then(|| format!("{index}:{} {AND_MORE}", &entries[..*first_bytes]))
+            (entries.len() > first_bytes + REPEATED_BYTES)
+                .then(|| format!("{index}:{} {AND_MORE}", &entries[..*first_bytes]))
         };
         audit.abridged = lines().map(abridge).collect();
         audit
@@ -172,11 +169,11 @@ fn on_one_line(text: &str) -> String {
     line
 }
 
-/// Every delete of a batch, as `"id"@revision` with the id in JSON, and every veil. Each list is cut into lines.
+/// Every delete of a batch, as `"id"@revision` with the id in JSON, and every withholding and release. Each list is cut into lines.
 #[derive(Clone, Default)]
 pub struct DeleteList {
     deletes: Vec<Line>,
-    veils: Vec<Line>,
+    facts: Vec<Line>,
 }
 
 #[derive(Clone)]
@@ -187,22 +184,13 @@ struct Line {
 }
 
 impl DeleteList {
-    pub fn push(&mut self, id: &str, revision: Revision) {
-        self.push_with(id, revision, "");
-    }
-
-    /// For the delete of a rule or a sweep, which is saved only if the filing has not been put since it was judged.
-    pub fn push_judged(&mut self, id: &str, revision: Revision) {
-        self.push_with(id, revision, IF_UNCHANGED);
-    }
-
     /// Deletes are repeated by copying from the log, so an id that can't be written as it is gets its key too.
-    fn push_with(&mut self, id: &str, revision: Revision, condition: &str) {
+    pub fn push(&mut self, id: &str, revision: Revision) {
         let quoted = on_one_line(&serde_json::to_string(id).expect("text is plain data"));
-        add(&mut self.deletes, format_args!(" {quoted}@{revision}{condition}"));
+        add(&mut self.deletes, format_args!(" {quoted}@{revision}"));
         if quoted.contains('\\') {
             let Seal { key, .. } = Seal::new(Index::Keyword, Delete { key: DocKey::of(id), revision });
-            add(&mut self.deletes, format_args!(" key:{key}@{revision}{condition}"));
+            add(&mut self.deletes, format_args!(" key:{key}@{revision}"));
         }
     }
 
@@ -212,18 +200,9 @@ impl DeleteList {
     }
 
     /// The entry has no `@`, so that nobody repeats it as a delete.
-    pub fn push_veil(&mut self, id: Option<&str>, veil: &ExportedFact) {
+    pub fn push_fact(&mut self, id: Option<&str>, fact: &ExportedFact) {
         let quoted = id.map(|id| on_one_line(&serde_json::to_string(id).expect("text is plain data")));
-        add(&mut self.veils, format_args!(" veil({})={veil}", quoted.unwrap_or_default()));
-    }
-
-    /// For any imported fact about one filing.
-    pub fn push_fact(&mut self, fact: &ExportedFact) {
-        add(&mut self.veils, format_args!(" fact()={fact}"));
-    }
-
-    pub fn without_veils(self) -> Self {
-        Self { veils: Vec::new(), ..self }
+        add(&mut self.facts, format_args!(" fact({})={fact}", quoted.unwrap_or_default()));
     }
 }
 

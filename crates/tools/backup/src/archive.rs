@@ -27,8 +27,8 @@ use crate::{
     s3,
 };
 
-/// Also covers the encoding of the puts' contents, and the kinds of note among the seals.
-const FORMAT_VERSION: u32 = 8;
+/// Also covers the encoding of the puts' contents, and the kinds of fact among the seals.
+const FORMAT_VERSION: u32 = 9;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

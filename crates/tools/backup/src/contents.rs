@@ -4,22 +4,19 @@
 //! replaces. Each names only files that were saved before it. All other files are written once, under a name
 //! with a random part, so neither a crash nor a second writer can spoil what those two describe.
 
-pub(crate) mod doubts;
-
 use std::collections::BTreeSet;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, FieldRoles, FilingFact, Index, Numbering, PerIndex, PutStamp, Timestamp,
-    Veil,
-    record::{Delete, Put, UnstampedPut},
+    Commit, CommitStamp, Commits, Doubt, FieldRoles, FilingFact, Index, Numbering, PerIndex, PutStamp,
+    Timestamp, Veil,
+    record::{Delete, Put, Record, UnstampedPut},
     stored::or_default,
 };
 use tidemark_seals::RuleId;
 use tidemark_wire::{
-    erasure::Removal,
     log::Awaited,
     map::{EightBitSettings, Settings},
     receipts::ReceiptKey,
@@ -50,19 +47,19 @@ pub struct Manifest<S = Settings> {
     /// The clusters that `cluster` was restored from, directly or not.
     #[serde(deserialize_with = "or_default")]
     pub(crate) ancestors: BTreeSet<u128>,
-    /// The rows that erasures had taken from under veils. Format 5 ends before this field.
+    /// Unused, but part of the format.
     #[serde(deserialize_with = "or_default")]
-    pub(crate) removals: Vec<Series>,
+    pub(crate) _removals: Vec<Series>,
 }
 
 impl From<Manifest<EightBitSettings>> for Manifest {
     fn from(old: Manifest<EightBitSettings>) -> Self {
-        let Manifest { id, cluster, settings, at, puts, outer_at, ancestors, removals } = old;
-        Self { id, cluster, settings: settings.into(), at, puts, outer_at, ancestors, removals }
+        let Manifest { id, cluster, settings, at, puts, outer_at, ancestors, _removals } = old;
+        Self { id, cluster, settings: settings.into(), at, puts, outer_at, ancestors, _removals }
     }
 }
 
-/// Every delete, veil and seal order up to some commits: those at the manifest's, and what a follower has added.
+/// Every delete, doubt, release and seal order up to some commits: those at the manifest's, and what a follower has added.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seals {
     pub through: PerIndex<CommitStamp>,
@@ -95,18 +92,18 @@ pub struct Seals {
     /// The commits in `through`, as clients saw them. Format 4 ends before this field.
     #[serde(deserialize_with = "or_default")]
     pub(crate) outer_through: Option<Commits>,
+    /// Only formats 5 to 8 added to this and the next.
     #[serde(deserialize_with = "or_default")]
     pub(crate) veils: Vec<Series>,
-    /// Too few to be worth a file yet.
     #[serde(deserialize_with = "or_default")]
     pub(crate) recent_veils: Vec<Veil>,
-    /// The cluster's rules awaited an admin's word when they were last read.
+    /// Unused, but part of the format.
     #[serde(deserialize_with = "or_default")]
-    pub(crate) were_rules_in_doubt: bool,
+    pub(crate) _were_rules_in_doubt: bool,
     /// The roles of the cluster's fields when it was last read. Format 6 ends before this field.
     #[serde(deserialize_with = "or_default")]
     pub(crate) roles: Option<FieldRoles>,
-    /// Doubts and their settlements.
+    /// Doubts and their releases.
     #[serde(deserialize_with = "or_default")]
     pub(crate) doubts: Vec<Series>,
     /// Too few to be worth a file yet.
@@ -128,7 +125,7 @@ impl From<SealsOfFormat1> for Seals {
     }
 }
 
-/// Numbered files of one index's puts, deletes, veils or removals.
+/// Numbered files of one index's puts, deletes or facts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
     pub index: Index,
@@ -185,9 +182,7 @@ impl Seals {
 
     /// Differs once a follower has added anything.
     pub fn contents(&self) -> impl PartialEq + use<> {
-        let doubts =
-            self.doubts.iter().map(|series| series.rows).sum::<u64>() + self.recent_doubts.len() as u64;
-        (self.count(), self.veil_count(), doubts, self.orders.clone())
+        (self.count(), self.fact_count(), self.orders.clone())
     }
 
     pub fn rule_count(&self) -> u64 {
@@ -204,8 +199,10 @@ impl Seals {
         stamps.map(|stamp| Commit(stamp.commit.0 + self.commit_offset))
     }
 
-    pub fn veil_count(&self) -> u64 {
-        self.veils.iter().map(|series| series.rows).sum::<u64>() + self.recent_veils.len() as u64
+    /// Its withholdings and releases. One that a follower has copied again counts again.
+    pub fn fact_count(&self) -> u64 {
+        let filed = self.veils.iter().chain(&self.doubts).map(|series| series.rows).sum::<u64>();
+        filed + (self.recent_veils.len() + self.recent_doubts.len()) as u64
     }
 
     pub fn count(&self) -> u64 {
@@ -243,9 +240,7 @@ impl Backup {
             Ok(())
         };
         self.orders().await?;
-        self.removals().try_for_each(async |_| Ok(())).await?;
-        self.doubts().try_for_each(async |_| Ok(())).await?;
-        self.veils().try_for_each(|veils| count(veils.len())).await?;
+        self.facts().try_for_each(|facts| count(facts.len())).await?;
         self.deletes().try_for_each(|(_, deletes)| count(deletes.len())).await?;
         self.puts().try_for_each(|(_, puts)| count(puts.len())).await
     }
@@ -278,7 +273,7 @@ impl Backup {
         progress.reset();
         progress.set_message(pass);
         progress.set_length(
-            self.manifest.documents().values().sum::<u64>() + self.seals.count() + self.seals.veil_count(),
+            self.manifest.documents().values().sum::<u64>() + self.seals.count() + self.seals.fact_count(),
         );
     }
 
@@ -288,20 +283,14 @@ impl Backup {
             .chain(stream::iter(recent))
     }
 
-    pub(crate) fn veils(&self) -> impl Stream<Item = Result<Vec<Veil>>> {
-        let filed = read_files(self.seals.veils.iter(), async |name| self.archive.read(&name).await);
-        filed.map_ok(|(_, veils)| veils).chain(stream::iter([Ok(self.seals.recent_veils.clone())]))
-    }
-
-    /// Those that the cluster had at the manifest's commits.
-    pub(crate) fn first_veils(&self) -> impl Stream<Item = Result<Vec<Veil>>> {
-        let series =
-            self.seals.veils.iter().filter(|series| !series.prefix.starts_with(&self.later_folder()));
-        read_files(series, async |name| self.archive.read(&name).await).map_ok(|(_, veils)| veils)
-    }
-
-    pub(crate) fn removals(&self) -> impl Stream<Item = Result<(Index, Vec<Removal>)>> {
-        read_files(self.manifest.removals.iter(), async |name| self.archive.read(&name).await)
+    /// Its doubts and releases. An earlier release's veils come as doubts, and the store converts its other facts.
+    pub(crate) fn facts(&self) -> impl Stream<Item = Result<Vec<FilingFact>>> {
+        let Seals { veils, recent_veils, doubts, recent_doubts, .. } = &self.seals;
+        let veils = read_files(veils.iter(), async |name| self.archive.read::<Vec<Veil>>(&name).await);
+        let veils = veils.map_ok(|(_, veils)| of_veils(&veils).collect());
+        let filed = read_files(doubts.iter(), async |name| self.archive.read(&name).await);
+        let recent = [Ok(of_veils(recent_veils).collect()), Ok(recent_doubts.clone())];
+        veils.chain(filed.map_ok(|(_, facts)| facts)).chain(stream::iter(recent))
     }
 
     /// Where followers put their files.
@@ -313,17 +302,22 @@ impl Backup {
         read_files(self.manifest.puts.iter(), async |name| self.read_puts(&name).await)
     }
 
-    pub(crate) fn keyword_puts(&self) -> impl Stream<Item = Result<Vec<Put>>> {
-        let series = self.manifest.puts.iter().filter(|series| series.index == Index::Keyword);
-        read_files(series, async |name| self.read_puts(&name).await).map_ok(|(_, puts)| puts)
-    }
-
     /// Format 4 has no stamps, so its puts lose to any that a writer sends under the same revision.
     async fn read_puts(&self, name: &str) -> Result<Vec<Put>> {
         let stamped =
             |puts: Vec<UnstampedPut>| puts.into_iter().map(|put| put.stamped(PutStamp::ZERO)).collect();
         self.archive.read_either(name, 4, stamped).await
     }
+}
+
+fn of_veils(veils: &[Veil]) -> impl Iterator<Item = FilingFact> {
+    veils.iter().map(|veil| Doubt::of_veil(veil).into())
+}
+
+/// What a backup keeps of a record's facts. The log may still have records from before an upgrade.
+pub(crate) fn facts_of(record: &Record) -> impl Iterator<Item = FilingFact> {
+    let facts = record.facts.iter().filter(|it| matches!(it, FilingFact::Doubt(_) | FilingFact::Settled(_)));
+    of_veils(&record.veils).chain(facts.cloned())
 }
 
 /// Takes a file from each series in turn, so that a restore keeps all indexes and partitions busy.

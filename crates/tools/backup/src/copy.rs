@@ -4,7 +4,7 @@ use std::{cell::RefCell, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidemark_core::{CommitStamp, Index, PerIndex, SlotRange, limits::MAX_BATCH_OPS};
+use tidemark_core::{CommitStamp, FilingFact, Index, PerIndex, SlotRange, limits::MAX_BATCH_OPS};
 use tidemark_wire::{
     log::Owner,
     shard::{ExportPuts, Inventory, Stocked},
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Archive, Backup, Cluster, Manifest, Seals,
-    contents::{FILES_AT_ONCE, Series, doubts, outer},
+    contents::{FILES_AT_ONCE, Series, outer},
     error::{Error, Result},
 };
 
@@ -41,7 +41,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     let earlier_writers = cluster.writers().await?;
     let (asked, was_closed) = (cluster.env.now(), cluster.may_lack_seals().await?);
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
-    let (Copied { at, puts, deletes, veils, doubts, removals }, mut age) =
+    let (Copied { at, puts, deletes, doubts }, mut age) =
         copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
     age.await_also(cluster.writers().await?);
@@ -58,12 +58,11 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
             puts,
             outer_at,
             ancestors,
-            removals,
+            _removals: Vec::new(),
         },
         seals: Seals {
             through: at,
             deletes,
-            veils,
             doubts,
             outer_through: outer_at,
             receipt_keys,
@@ -87,11 +86,15 @@ async fn check_unused(archive: &Archive) -> Result<()> {
     Backup::manifest(archive).await?.map_or(Ok(()), |_| Err(Error::AlreadyExists(archive.to_string())))
 }
 
+fn facts(Stocked { doubts, settled, .. }: &Stocked) -> impl Iterator<Item = FilingFact> {
+    doubts.iter().cloned().map(FilingFact::from).chain(settled.iter().copied().map(FilingFact::from))
+}
+
 pub(crate) struct Copier<'a> {
     pub cluster: &'a Cluster,
     pub archive: &'a Archive,
     pub folder: String,
-    /// Otherwise the deletes, veils and doubts alone.
+    /// Otherwise the deletes, doubts and releases alone.
     pub with_puts: bool,
     pub progress: &'a ProgressBar,
 }
@@ -100,9 +103,7 @@ pub(crate) struct Copied {
     pub at: PerIndex<CommitStamp>,
     pub puts: Vec<Series>,
     pub deletes: Vec<Series>,
-    pub veils: Vec<Series>,
     pub doubts: Vec<Series>,
-    pub removals: Vec<Series>,
 }
 
 impl Copier<'_> {
@@ -124,11 +125,9 @@ impl Copier<'_> {
             Err(error) = self.keep_holding(at, &hold) => Err(error),
         };
         self.release(hold.take()).await;
-        let (found, (puts, deletes, mut veils, mut doubts, mut removals)) = outcome?;
-        for all in [&mut veils, &mut doubts, &mut removals] {
-            Vec::retain(all, |series: &Series| series.files > 0);
-        }
-        Ok((Copied { at, puts, deletes, veils, doubts, removals }, found))
+        let (found, (puts, deletes, mut doubts)) = outcome?;
+        Vec::retain(&mut doubts, |series: &Series| series.files > 0);
+        Ok((Copied { at, puts, deletes, doubts }, found))
     }
 
     /// Holds `at`, or else the newest commits. Returns them with the hold's id.
@@ -157,7 +156,7 @@ impl Copier<'_> {
         let _ = self.cluster.log.release_hold(&hold, None, Instant::now() + RELEASE_TIME).await;
     }
 
-    /// Returns the puts, deletes, veils, doubts and removals of one index in one partition. If that is split meanwhile, its
+    /// Returns the puts, deletes and facts of one index in one partition. If that is split meanwhile, its
     /// children supply the rest in turn.
     async fn copy(
         &self,
@@ -165,10 +164,9 @@ impl Copier<'_> {
         slots: SlotRange,
         index: Index,
         at: &PerIndex<CommitStamp>,
-    ) -> Result<(Series, Series, Series, Series, Series)> {
+    ) -> Result<(Series, Series, Series)> {
         let series = |kind| Series::new(index, format!("{}/{index}/{partition}/{kind}", self.folder));
-        let [mut puts, mut deletes, mut veils, mut doubts, mut removals] =
-            ["puts", "deletes", "veils", "doubts", "removals"].map(series);
+        let [mut puts, mut deletes, mut doubts] = ["puts", "deletes", "doubts"].map(series);
         let mut request = Inventory { index, at: at[index].commit, after: None, limit: INVENTORY_PAGE };
         let mut slot = slots.start;
         loop {
@@ -176,18 +174,8 @@ impl Copier<'_> {
             for chunk in page.iter().filter_map(Stocked::delete).collect::<Vec<_>>().chunks(MAX_BATCH_OPS) {
                 deletes.append(self.archive, chunk).await?;
             }
-            for chunk in Vec::from_iter(page.iter().flat_map(|entry| &entry.veils)).chunks(MAX_BATCH_OPS) {
-                veils.append(self.archive, chunk).await?;
-            }
-            let ended = page.iter().filter(|_| !self.with_puts).flat_map(doubts::ended);
-            for chunk in
-                Vec::from_iter(page.iter().flat_map(doubts::of_filing).chain(ended)).chunks(MAX_BATCH_OPS)
-            {
+            for chunk in Vec::from_iter(page.iter().flat_map(facts)).chunks(MAX_BATCH_OPS) {
                 doubts.append(self.archive, chunk).await?;
-            }
-            let removed = Vec::from_iter(page.iter().filter(|_| self.with_puts).filter_map(Stocked::removal));
-            for chunk in removed.chunks(MAX_BATCH_OPS) {
-                removals.append(self.archive, chunk).await?;
             }
             let held: Vec<_> =
                 page.iter().filter(|entry| self.with_puts && entry.is_held).map(|entry| entry.key).collect();
@@ -209,7 +197,7 @@ impl Copier<'_> {
                     slot = last.key.slot();
                 }
                 None if answered.end < slots.end => slot = answered.end,
-                None => return Ok((puts, deletes, veils, doubts, removals)),
+                None => return Ok((puts, deletes, doubts)),
             }
         }
     }

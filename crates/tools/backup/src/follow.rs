@@ -2,7 +2,7 @@
 //!
 //! The seals file says which commits it reaches, with their hashes, and the follower goes on from exactly
 //! there. If the log no longer has those records, or has others in their place, the follower copies all the
-//! shards' deletes and veils again. Those are kept for ever, so no absence can leave a gap, and the log need not wait
+//! shards' deletes and facts again. Those are kept for ever, so no absence can leave a gap, and the log need not wait
 //! for a follower that has died.
 
 use std::{cell::RefCell, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -22,7 +22,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use crate::{
     Archive, Backup, Cluster,
     cluster::Failure,
-    contents::{Series, doubts, outer},
+    contents::{Series, facts_of, outer},
     copy::{Copied, Copier},
     error::{Error, Result},
 };
@@ -30,17 +30,16 @@ use crate::{
 /// Each round writes the seals file once. S3 is slow to replace one object more often than this.
 const ROUND: Duration = Duration::from_secs(1);
 
-/// This many of an index's deletes, about 80 kB, move from the seals file to a file of their own. So do as many veils, or doubts.
+/// This many of an index's deletes, about 80 kB, move from the seals file to a file of their own. So do as many facts.
 const MAX_RECENT: usize = 4096;
 
 /// Between two reads of the log beside a copy. Each brings up to 20,000 deletes.
 const TAIL_PAUSE: Duration = Duration::from_millis(100);
 
-/// An index's deletes, veils and doubts since the commit that is being copied.
+/// An index's deletes and facts since the commit that is being copied.
 struct Tail {
     through: CommitStamp,
     deletes: Vec<Delete>,
-    veils: Vec<Veil>,
     doubts: Vec<FilingFact>,
 }
 
@@ -48,7 +47,6 @@ pub struct Follower<'a> {
     cluster: &'a Cluster,
     backup: Backup,
     own_deletes: PerIndex<OwnSeries>,
-    own_veils: OwnSeries,
     own_doubts: OwnSeries,
 }
 
@@ -81,7 +79,7 @@ impl OwnSeries {
 }
 
 impl<'a> Follower<'a> {
-    /// Returns once the backup has every delete, veil and seal order that was acknowledged before the call.
+    /// Returns once the backup has every delete, fact and seal order that was acknowledged before the call.
     pub async fn start(cluster: &'a Cluster, mut backup: Backup) -> Result<Self> {
         if backup.manifest.cluster != cluster.id {
             return Err(Error::OtherCluster);
@@ -93,16 +91,10 @@ impl<'a> Follower<'a> {
             .await?;
         // A backup of format 1 has none.
         backup.seals.receipt_keys = cluster.receipt_keys(&[]).await?;
-        let mut follower = Self {
-            cluster,
-            backup,
-            own_deletes: PerIndex::default(),
-            own_veils: OwnSeries::default(),
-            own_doubts: OwnSeries::default(),
-        };
+        let mut follower =
+            Self { cluster, backup, own_deletes: PerIndex::default(), own_doubts: OwnSeries::default() };
         follower.mend().await?;
         follower.catch_up().await?;
-        follower.note_replacements().await?;
         Ok(follower)
     }
 
@@ -150,16 +142,6 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    async fn note_replacements(&mut self) -> Result<()> {
-        let notes = self.backup.unnoted_replacements(self.cluster).await?;
-        if notes.is_empty() {
-            return Ok(());
-        }
-        self.backup.seals.recent_doubts.extend(notes);
-        self.file_recent(Index::Keyword).await?;
-        self.backup.save_seals().await
-    }
-
     async fn catch_up(&mut self) -> Result<()> {
         let (asked, was_closed) = (self.cluster.env.now(), self.cluster.may_lack_seals().await?);
         let newest = self.cluster.newest().await?;
@@ -180,7 +162,7 @@ impl<'a> Follower<'a> {
         try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
     }
 
-    /// Adds the deletes and veils up to `newest` at least. Returns false if the log does not go on from the backup.
+    /// Adds the deletes and facts up to `newest` at least. Returns false if the log does not go on from the backup.
     async fn read_log(&mut self, index: Index, newest: Commit) -> Result<bool> {
         // A forced recovery has taken the log back, or else this barrier was lower than the last.
         if newest < self.backup.seals.through[index].commit {
@@ -192,9 +174,7 @@ impl<'a> Follower<'a> {
             };
             for record in records {
                 self.backup.seals.recent[index].extend(&record.deletes);
-                self.backup.seals.recent_veils.extend_from_slice(&record.veils);
-                self.backup.seals.recent_doubts.extend(doubts::of_record(&record));
-                self.backup.seals.recent_doubts.extend(self.backup.manifest.replacements_in(&record));
+                self.backup.seals.recent_doubts.extend(facts_of(&record));
                 self.backup.seals.through[index] = record.stamp;
             }
             self.file_recent(index).await?;
@@ -242,9 +222,6 @@ impl<'a> Follower<'a> {
             .await?;
         self.own_doubts
             .file(archive, &mut seals.doubts, new(Index::Keyword, "doubts"), &mut seals.recent_doubts)
-            .await?;
-        self.own_veils
-            .file(archive, &mut seals.veils, new(Index::Keyword, "veils"), &mut seals.recent_veils)
             .await
     }
 
@@ -258,27 +235,20 @@ impl<'a> Follower<'a> {
         let tails = PerIndex::<RefCell<Option<Tail>>>::default();
         let begin_tails = async |at: &PerIndex<CommitStamp>| {
             at.iter().for_each(|(index, &through)| {
-                _ = tails[index].replace(Some(Tail {
-                    through,
-                    deletes: Vec::new(),
-                    veils: Vec::new(),
-                    doubts: Vec::new(),
-                }))
+                _ = tails[index].replace(Some(Tail { through, deletes: Vec::new(), doubts: Vec::new() }))
             });
             Ok(())
         };
         let read_tails = try_join_all(Index::ALL.map(|index| self.read_tail(index, &tails[index])));
-        let (Copied { deletes, veils, doubts, .. }, ()) = tokio::select! {
+        let (Copied { deletes, doubts, .. }, ()) = tokio::select! {
             copied = copier.run(begin_tails) => copied?,
             Err(error) = read_tails => return Err(error),
         };
         self.backup.seals.deletes.extend(deletes.into_iter().filter(|series| series.files > 0));
-        self.backup.seals.veils.extend(veils);
         self.backup.seals.doubts.extend(doubts);
         for index in Index::ALL {
-            let Tail { through, deletes, veils, doubts } = tails[index].take().expect("the copy began it");
+            let Tail { through, deletes, doubts } = tails[index].take().expect("the copy began it");
             self.backup.seals.recent[index].extend(deletes);
-            self.backup.seals.recent_veils.extend(veils);
             self.backup.seals.recent_doubts.extend(doubts);
             self.backup.seals.through[index] = through;
             self.file_recent(index).await?;
@@ -296,9 +266,7 @@ impl<'a> Follower<'a> {
             let tail = tail.as_mut().expect("it has begun");
             for record in records {
                 tail.deletes.extend(&record.deletes);
-                tail.veils.extend_from_slice(&record.veils);
-                tail.doubts.extend(doubts::of_record(&record));
-                tail.doubts.extend(self.backup.manifest.replacements_in(&record));
+                tail.doubts.extend(facts_of(&record));
                 tail.through = record.stamp;
             }
         }

@@ -1,6 +1,6 @@
 //! Filling an empty cluster from a backup, through its log.
 //!
-//! Every delete, veil, removal and seal order is saved before the first put is sent. A restored put keeps its stamp, which is lower
+//! Every delete, withholding and rule is saved before the first put is sent. A restored put keeps its stamp, which is lower
 //! than any that the new cluster gives. So it is harmless to send everything again, and writers may work meanwhile.
 //!
 //! Each index's sequencer knows of the restore while it runs. That tells a second run that the documents it finds are
@@ -11,7 +11,6 @@ use indicatif::ProgressBar;
 use tidemark_core::{Commit, Index, Model, PerIndex, RankingHistory, RoleChange, TokenBits, record::Put};
 use tidemark_log::Submission;
 use tidemark_wire::{
-    erasure::Removals,
     log::StandIn,
     map::Settings,
     shard::{Progress, Room},
@@ -72,32 +71,21 @@ impl<'a> Restore<'a> {
         }
 
         self.backup.begin("restoring", progress);
-        let sealing = &Sealing::new(self.cluster, self.old_cluster, self.backup).await?;
-        // An end that was imported beforehand does not say whether it came after the backup, and the backup's copy does.
-        if !self.is_empty().await? || !self.cluster.seal_orders().await?.ended.is_empty() {
-            sealing.judge_again(self.backup).await?;
-        }
+        let sealing = &Sealing::new(self.cluster, self.backup);
         sealing.unite(self.backup, progress).await?;
-        let remove = async |(index, rows)| {
-            let directives = vec![Removals::restored(rows).encode()];
-            sealing.submit(index, Submission { directives, ..Submission::default() }).await.map(drop)
-        };
-        self.backup.removals().try_for_each_concurrent(FILES_AT_ONCE, remove).await?;
-        let drafts = self.backup.draft_vectors().await?;
-        let put = |(index, mut puts): (Index, Vec<Put>)| {
-            progress.inc(puts.extract_if(.., |put| drafts.has(index, put)).count() as u64);
-            self.put(index, puts, sealing, progress)
-        };
+        let has_earlier_rows = !self.is_empty().await?;
+        let put = |(index, puts)| self.put(index, puts, sealing, progress);
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
         let followed = self.unite_last_seals(sealing).await?;
+        if has_earlier_rows || followed.seals.orders != self.backup.seals.orders {
+            sealing.test_against_ends().await?;
+        }
         // The old cluster may have been recovered by force meanwhile.
         let is_closed_since = followed.seals.is_of_closed_cluster && !self.seals_missing;
         if is_closed_since {
             self.close().await?;
         }
         let are_seals_missing = self.seals_missing || is_closed_since;
-        self.cluster.judge_untested(&followed, self.old_cluster.is_some()).await?;
-        followed.restore_later_settlements(self.cluster).await?;
         self.inherit_roles(&followed.seals).await?;
         self.inherit_receipt_keys(&followed.seals, are_seals_missing).await?;
         sealing.await_sweeps().await?;
@@ -126,9 +114,6 @@ impl<'a> Restore<'a> {
         let Some(old_cluster) = self.old_cluster else { return Ok(self.backup.clone()) };
         let follower = Follower::start(old_cluster, self.backup.clone()).await;
         let followed = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
-        if followed.seals.orders != self.backup.seals.orders {
-            sealing.judge_again(&followed).await?;
-        }
         if followed.seals.contents() != self.backup.seals.contents() {
             sealing.unite(&followed, &ProgressBar::hidden()).await?;
         }

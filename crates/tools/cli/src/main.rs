@@ -59,11 +59,11 @@ enum Command {
     Search(client::search::Args),
     /// Show or change which fields are searchable, and which have a case's title, citations and date
     Fields(client::fields::Args),
-    /// Show a search's answer again from its receipt, less what has been sealed
+    /// Show a search's answer again from its receipt, less what is sealed or withheld
     Receipt(client::receipt::Args),
     /// Make sure that filings are never shown again
     Seal(client::seal::Args),
-    /// List and lift seal rules, or carry seals and rules to another cluster
+    /// List and lift rules, decide on withheld filings, or carry seals to another cluster
     Seals(client::seals::Args),
     /// Let searches in after a forced recovery or a restore, once the lost seals have been made again
     Open(client::open::Args),

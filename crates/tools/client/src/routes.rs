@@ -7,11 +7,11 @@ use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
     DocumentResponse, DoubtPage, DoubtedFiling, Erasure, ErrorCode, FieldRoles, FieldRolesRequest, Hold,
-    HoldList, HoldRequest, HoldsToErase, Landing, ListRequest, ListResponse, MissingResponse, OpenedReceipt,
-    ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealOrderRequest, SealOrderResponse, SealPage,
-    SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session,
-    SettleRequest, SettleResponse, Status, SweepProgress, Usage, WaiverRequest, WaiverResponse,
-    WithholdRequest,
+    HoldList, HoldRequest, HoldsToErase, Landing, Lifted, ListRequest, ListResponse, MissingResponse,
+    OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealOrderRequest,
+    SealOrderResponse, SealPage, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest,
+    SearchResponse, Session, SettleRequest, SettleResponse, Status, SweepProgress, Usage, WaiverRequest,
+    WaiverResponse, WithholdRequest,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -102,11 +102,17 @@ impl Client {
     }
 
     pub async fn seal_rules(&self) -> Result<Vec<SealRule>, Error> {
-        Ok(self.get::<SealRuleList>("/v1/seal-rules").await?.rules)
+        Ok(self.seal_rule_list().await?.rules)
     }
 
-    pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, Error> {
-        let stood = self.seal_rules().await?.into_iter().find(|rule| rule.id == id);
+    /// The rules, with the old seals.
+    pub async fn seal_rule_list(&self) -> Result<SealRuleList, Error> {
+        self.get("/v1/seal-rules").await
+    }
+
+    /// Lifts a rule or an old seal. It releases nothing.
+    pub async fn lift_seal_rule(&self, id: &str) -> Result<Lifted, Error> {
+        let stood = self.seal_rule_list().await?.find(id);
         match self.delete_bounded(Index::Keyword, format!("/v1/seal-rules/{}", escaped(id))).await {
             // An attempt that went unanswered may have lifted it.
             Err(error) if error.code() == Some(ErrorCode::NotFound) => stood.ok_or(error),
@@ -126,8 +132,8 @@ impl Client {
         self.get(format!("/v1/seals{query}")).await
     }
 
-    /// Every filing that is withheld until an admin says whether it is sealed.
-    pub async fn doubts(&self) -> Result<Vec<DoubtedFiling>, Error> {
+    /// Every filing that is withheld until an admin decides.
+    pub async fn withheld(&self) -> Result<Vec<DoubtedFiling>, Error> {
         let (mut filings, mut query) = (Vec::new(), String::new());
         loop {
             let page: DoubtPage = self.get(format!("/v1/doubts{query}")).await?;
@@ -137,7 +143,7 @@ impl Client {
         }
     }
 
-    pub async fn doubts_of(&self, id: &str) -> Result<Option<DoubtedFiling>, Error> {
+    pub async fn withheld_filing(&self, id: &str) -> Result<Option<DoubtedFiling>, Error> {
         let mut page: DoubtPage = self.get(format!("/v1/doubts?id={}", escaped(id))).await?;
         Ok(page.filings.pop())
     }
@@ -199,21 +205,6 @@ impl Client {
         request: &tidemark_api::GiveUpRequest,
     ) -> Result<tidemark_api::GiveUpResponse, Error> {
         self.call(&Request::post("/v1/lost-batches/give-up", request)).await
-    }
-
-    /// After a forced recovery, says that the seal rules which stand are all meant to.
-    pub async fn confirm_rules(&self, request: &tidemark_api::OpenRequest) -> Result<(), Error> {
-        self.send(&Request::post("/v1/seal-rules/confirm", request)).await.map(drop)
-    }
-
-    /// Says that writers will deliver history again.
-    pub async fn begin_refill(&self) -> Result<tidemark_api::Refill, Error> {
-        self.call(&Request::post("/v1/refill", &serde_json::json!({}))).await
-    }
-
-    /// Says that they have delivered it all.
-    pub async fn end_refill(&self, refill: &tidemark_api::Refill) -> Result<(), Error> {
-        self.send(&Request::post("/v1/refill/end", refill)).await.map(drop)
     }
 
     pub async fn field_roles(&self) -> Result<FieldRoles, Error> {

@@ -44,7 +44,7 @@ pub struct Page {
 }
 
 pub fn described(Listed { id, revision, replaced, .. }: Listed) -> ListedDocument {
-    ListedDocument { id, revision, replaced, may_be_replaced: false }
+    ListedDocument { id, revision, replaced }
 }
 
 impl Gateway {

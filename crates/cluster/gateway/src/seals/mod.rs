@@ -41,7 +41,7 @@ impl Services {
         to: &mut Submission,
         listed: &mut DeleteList,
     ) {
-        listed.push_veil(id, &ExportedFact::new(Fact::Doubt(doubt.clone()), Some(self.cluster)));
+        listed.push_fact(id, &ExportedFact::new(Fact::Doubt(doubt.clone()), Some(self.cluster)));
         to.facts.push(doubt.into());
     }
 }

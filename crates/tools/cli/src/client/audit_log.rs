@@ -1,8 +1,8 @@
 //! Reading the seals out of gateways' logs, as text or as JSON, so that they can be made again after a loss.
 //!
 //! A change has one event before it and one with its outcome, and a gateway that is killed leaves only the first. So every
-//! change that is named counts, unless each attempt at it is known not to have been saved. The exception is the delete of a
-//! rule or a sweep, which a correction may have turned away. Unless it is known to be saved, it becomes a doubt.
+//! change that is named counts, unless each attempt at it is known not to have been saved. Two kinds count only if they are known
+//! to be saved. Without that, a lift leaves its rule standing, and the delete of an earlier release's rule only withholds.
 
 mod ends;
 mod event;
@@ -10,19 +10,19 @@ mod gaps;
 mod rules;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{BufRead, BufReader},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
-use tidemark_client::api::{Seal, SealRule, Status};
-use tidemark_core::{Cause, Digest, DocKey, Doubt, Index, Revision, Sealing, Timestamp, record::Delete};
+use tidemark_client::api::{Seal, Status};
+use tidemark_core::{Cause, DocKey, Doubt, Index, Revision, Sealing, Timestamp, record::Delete, short_hash};
 use tidemark_gateway::audit::{
-    ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, HEAR_OF, IF_UNCHANGED, KEEP_ORDER, NOT_SAVED, STOP,
+    ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, HEAR_OF, KEEP_ORDER, NOT_SAVED, STOP,
 };
-use tidemark_seals::{End, ExportedFact, Extent, Fact, OrderId};
+use tidemark_seals::{ExportedFact, Fact, RuleId, StandingOrder};
 use tidemark_wire::log::StandIn;
 
 use self::{
@@ -34,10 +34,13 @@ use self::{
 use super::seal_file::Entry;
 use crate::cluster::log_file::{self, CONTINUE_FILE, LEAVE_FILE, WRITE_FILE};
 
+/// Follows a [`Change::JudgedDelete`].
+const IF_UNCHANGED: &str = "(if-unchanged)";
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Change {
     Delete(Index, DocKey, Revision),
-    /// A rule's or a sweep's, in the keyword index.
+    /// That of an earlier release's rule or sweep, which a correction could turn away.
     JudgedDelete(DocKey, Revision),
     Fact(String),
 }
@@ -62,8 +65,6 @@ struct Changes {
     all: BTreeMap<Change, Attempts>,
     /// The parts so far of long facts, by their events' message and the order's name.
     unfinished: BTreeMap<(String, String), String>,
-    /// Those of the judged deletes.
-    ids: BTreeMap<DocKey, String>,
     rules: LoggedRules,
     gaps: Gaps,
     ends: Ends,
@@ -82,24 +83,21 @@ impl Unknowns {
         self.ends = Ends::default();
     }
 
-    pub fn has_unknown_lift(&self, rule: &SealRule) -> bool {
-        rule.id.parse().is_ok_and(|id| self.rules.has_unknown_lift(id))
+    pub fn is_lift_unsure(&self, rule: RuleId) -> bool {
+        self.rules.is_lift_unsure(rule)
     }
 
     /// Fails if the cluster may lack a seal although all that the logs have is imported.
-    pub fn check(self, in_force: &[SealRule], seals_through: Option<Timestamp>) -> Result<()> {
+    pub fn check(self, seals_through: Option<Timestamp>) -> Result<()> {
         const NAMED_GAPS: usize = 10;
-        let of_rules = self.rules.check(in_force);
         let gaps = self.gaps.named(seals_through);
         ensure!(
             gaps.is_empty(),
             "all else was imported, but the logs lack events, and so perhaps seals. Give every file of each gateway, or \
-             repeat from the source the seals that were made:\n{}{}",
+             repeat from the source the seals that were made:\n{}",
             gaps[..gaps.len().min(NAMED_GAPS)].join("\n")
                 + if gaps.len() > NAMED_GAPS { "\nand in further gaps" } else { "" },
-            of_rules.err().map(|error| format!("\nBesides, {error}")).unwrap_or_default()
         );
-        of_rules?;
         let open = self.ends.open();
         ensure!(
             open.is_empty(),
@@ -134,7 +132,7 @@ impl Changes {
             self.ends.note_event(None, time);
         }
         let changes = match message.trim_start_matches(ABOUT_TO) {
-            DELETE => deletes(&subject, &mut self.ids)?,
+            DELETE => deletes(&subject)?,
             KEEP_ORDER | END_ORDER => {
                 let (rest, text) = subject.rsplit_once(' ')?;
                 let (name, numbers) = rest.rsplit_once(' ')?;
@@ -222,50 +220,38 @@ impl Changes {
         Ok(has_events)
     }
 
-    /// A rule whose lift has no known outcome is neither made nor lifted. Repeating the lift could unseal a docket, and
-    /// repeating the rule could veil filings that were public. Its sweep binds the earlier receipts and backups either way,
-    /// so its end is kept, under an id that ends no order.
     fn finish(self) -> (impl Iterator<Item = Result<Entry>>, Unknowns) {
-        let Self { mut all, mut rules, mut ids, gaps, ends, .. } = self;
+        let Self { mut all, mut rules, gaps, ends, .. } = self;
         all.retain(|_, attempts| attempts.may_be_saved || attempts.open > 0);
-        let mut lifts = BTreeMap::<OrderId, bool>::new();
-        for (change, attempts) in &all {
-            match change.fact() {
-                Some(Fact::Standing(standing)) => rules.note_order(standing.order.rule()),
-                Some(Fact::Ended(end))
-                    if end.through == Extent::Forever.through() && !matches!(end.end, End::Earlier(_)) =>
-                {
-                    *lifts.entry(end.id).or_default() |= attempts.is_done;
-                }
-                _ => {}
+        let mut made = BTreeSet::new();
+        for fact in all.keys().filter_map(Change::fact) {
+            if let Fact::Standing(StandingOrder { order, .. }) = fact {
+                rules.note_order(&order);
+                made.insert(order.id);
             }
         }
-        lifts.retain(|id, is_done| !*is_done && rules.note_unknown_end(id.rule));
-        let entries = all.into_iter().filter_map(move |(change, attempts)| {
-            let word = match change {
-                Change::Delete(index, key, revision) => {
-                    return Some(Ok(Entry::Seal(Seal::new(index, Delete { key, revision }))));
-                }
-                Change::JudgedDelete(key, revision) if attempts.is_done => {
-                    return Some(Ok(Entry::Seal(Seal::new(Index::Keyword, Delete { key, revision }))));
-                }
-                Change::JudgedDelete(key, revision) => {
-                    let (id, delete) = (ids.remove(&key), Sealing::Delete(revision));
-                    let doubt =
-                        Doubt::new(key, id, revision, Cause::UnknownOutcome, delete, Digest::default());
-                    ExportedFact::new(Fact::Doubt(doubt), None).to_string()
-                }
-                Change::Fact(word) => word,
-            };
-            let mut exported: ExportedFact = word.parse().expect("it was checked when it was read");
-            match &mut exported.fact {
-                Fact::Standing(standing) if lifts.contains_key(&standing.order.id) => None,
-                Fact::Ended(end) if lifts.contains_key(&end.id) => {
-                    end.id.nonce = end.id.nonce.wrapping_add(1);
-                    Some(Entry::of_fact(exported.to_string()))
-                }
-                _ => Some(Entry::of_fact(word)),
+        // An old seal withholds as its rule did, but the rule is the better of the two.
+        all.retain(|change, attempts| match change.fact() {
+            Some(Fact::Ended(end)) if !attempts.is_done && (!end.stands() || made.contains(&end.id)) => {
+                rules.note_unsure_lift(end.id.rule);
+                false
             }
+            _ => true,
+        });
+        let entries = all.into_iter().map(|(change, attempts)| match change {
+            Change::Delete(index, key, revision) => {
+                Ok(Entry::Seal(Seal::new(index, Delete { key, revision })))
+            }
+            Change::JudgedDelete(key, revision) if attempts.is_done => {
+                Ok(Entry::Seal(Seal::new(Index::Keyword, Delete { key, revision })))
+            }
+            Change::JudgedDelete(key, through) => {
+                let nonce = short_hash(&("unknown outcome", through));
+                let (cause, if_sealed) = (Cause::UnknownOutcome, Sealing::Delete(through));
+                let doubt = Doubt { key, nonce, id: None, through, cause, if_sealed };
+                Entry::of_fact(ExportedFact::new(Fact::Doubt(doubt), None).to_string())
+            }
+            Change::Fact(word) => Entry::of_fact(word),
         });
         (
             entries.chain(rules.of_earlier_releases().into_iter().map(Entry::Rule).map(Ok)),
@@ -284,8 +270,8 @@ fn split_id(text: &str) -> Option<(String, &str)> {
     Some((json.next()?.ok()?, &text[json.byte_offset()..]))
 }
 
-/// Reads a list such as `keyword: "ca1-7"@3 key:00ff…@1 veil("ca1-8")=WORD`.
-fn deletes(subject: &str, ids: &mut BTreeMap<DocKey, String>) -> Option<Vec<Change>> {
+/// Reads a list such as `keyword: "ca1-7"@3 key:00ff…@1 fact("ca1-8")=WORD`.
+fn deletes(subject: &str) -> Option<Vec<Change>> {
     let (index, mut rest) = subject.split_once(": ")?;
     let index = index.parse().ok()?;
     let mut deletes = Vec::new();
@@ -298,13 +284,13 @@ fn deletes(subject: &str, ids: &mut BTreeMap<DocKey, String>) -> Option<Vec<Chan
             rest = after;
             continue;
         }
-        let (key, id, after_name) = match rest.strip_prefix("key:") {
-            Some(entry) => entry.split_once('@').map(|(key, after)| (key.to_owned(), None, after))?,
+        let (key, after_name) = match rest.strip_prefix("key:") {
+            Some(entry) => entry.split_once('@').map(|(key, after)| (key.to_owned(), after))?,
             None => {
                 let (id, after) = split_id(rest)?;
                 let key = DocKey::of(&id);
                 let seal = Seal::new(index, Delete { key, revision: Revision(0) });
-                (seal.key, Some(id), after.strip_prefix('@')?)
+                (seal.key, after.strip_prefix('@')?)
             }
         };
         let (revision, after) = after_name.split_once(' ').unwrap_or((after_name, ""));
@@ -312,7 +298,6 @@ fn deletes(subject: &str, ids: &mut BTreeMap<DocKey, String>) -> Option<Vec<Chan
         let revision = Revision(judged.unwrap_or(revision).parse().ok()?);
         let Delete { key, .. } = Seal { index, key, revision }.delete().ok()?;
         if judged.is_some() && index == Index::Keyword {
-            ids.extend(id.map(|id| (key, id)));
             deletes.push(Change::JudgedDelete(key, revision));
         } else {
             deletes.push(Change::Delete(index, key, revision));
@@ -405,7 +390,7 @@ mod tests {
     }
 
     #[test]
-    fn an_earlier_releases_rule_is_made_again_unless_it_may_have_been_lifted() {
+    fn an_earlier_releases_rule_is_made_again_unless_it_is_known_to_be_lifted() {
         let add = r#" INFO audit: about to add seal rule subject=fab0eb56429300e0 {"docket":["A"]}"#;
         let refused = &*(add.replace("about to ", "") + " outcome=invalid_request");
         let lift = r#" INFO audit: about to lift seal rule subject="fab0eb56429300e0""#;
@@ -413,15 +398,15 @@ mod tests {
         for (lines, made, is_in_doubt) in [
             (&[add][..], 1, false),
             (&[add, refused], 0, false),
-            (&[add, lift], 0, true),
+            (&[add, lift], 1, true),
             (&[add, lift, lifted], 0, false),
-            (&[add, lift, lifted, add], 0, true),
+            (&[add, lift, lifted, add], 1, true),
         ] {
             let mut changes = Changes::default();
             changes.read(lines.join("\n").as_bytes()).unwrap();
-            let (entries, mut rules) = changes.finish();
-            rules.take_logs_as_whole();
-            assert_eq!((entries.count(), rules.check(&[], None).is_err()), (made, is_in_doubt), "{lines:?}");
+            let (entries, unknowns) = changes.finish();
+            let is_unsure = unknowns.is_lift_unsure("fab0eb56429300e0".parse().unwrap());
+            assert_eq!((entries.count(), is_unsure), (made, is_in_doubt), "{lines:?}");
         }
     }
 

@@ -1,4 +1,6 @@
-//! `tidemark seals doubts` and `tidemark seals settle`.
+//! `tidemark seals withheld` and `tidemark seals settle`.
+
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
@@ -9,11 +11,11 @@ use tidemark_client::{
 
 use super::{
     listed::{self, Listing, ListingFile},
-    output::{Format, confirm, count, note, table},
+    output::{Format, confirm, count, note, or_dash, table},
     seal::patiently,
 };
 
-/// A message that is about something else names no more filings than this.
+/// A message names no more filings than this.
 const MOST_NAMED: usize = 20;
 
 #[derive(clap::Args)]
@@ -22,16 +24,19 @@ const MOST_NAMED: usize = 20;
 pub struct Settle {
     #[arg(value_name = "ID", group = "filings")]
     ids: Vec<String>,
-    /// Every filing whose doubts all come from this rule
+    /// Every filing that this rule withholds. With --public, none that is withheld for another cause too
     #[arg(long, group = "filings")]
     rule: Option<String>,
-    /// Every filing that `tidemark seals doubts` lists
+    /// Every filing that `tidemark seals withheld` lists
     #[arg(long, group = "filings")]
     all: bool,
-    /// Show them, with the text that the cluster now holds
+    /// Show the listed revision and later ones. Earlier ones stay withheld
     #[arg(long, group = "finding")]
     public: bool,
-    /// Seal them. That cannot be undone
+    /// With --public, show every revision that is not sealed, as after a mistake or an unsealing
+    #[arg(long, conflicts_with = "sealed")]
+    whole: bool,
+    /// Seal the listed revision and earlier ones, which cannot be undone. Later ones stay withheld
     #[arg(long, group = "finding")]
     sealed: bool,
     /// With --rule or --all, don't ask first
@@ -47,80 +52,148 @@ impl Settle {
             None => self.ids.is_empty() && !listed.is_empty(),
         }
     }
+
+    /// Whether a decision on the rule reaches no further than the rule does: it destroys nothing that the rule leaves, and
+    /// shows nothing that another cause withholds.
+    fn stays_within(&self, rule: &str, filing: &DoubtedFiling) -> bool {
+        let doubts = filing.doubts.iter().filter(|it| self.whole || filing.revision <= Some(it.through));
+        let (own, others): (Vec<_>, Vec<_>) = doubts.partition(|it| it.is_of(rule));
+        !own.is_empty() && (self.sealed || others.is_empty())
+    }
+
+    fn decision(&self) -> (Finding, &'static str) {
+        match (self.public, self.whole) {
+            (true, true) => (Finding::Public, "wholly public"),
+            (true, false) => (Finding::Public, "public"),
+            (false, _) => (Finding::Sealed, "sealed"),
+        }
+    }
 }
 
 #[derive(Default, Serialize)]
 struct Report {
     settled: Vec<String>,
     changed: Vec<String>,
+    /// They need a text under a higher revision, or `--whole`.
+    refused: Vec<String>,
+    /// `--rule` passed over them.
+    left: Vec<String>,
+}
+
+impl Report {
+    fn describe(&self, decision: &str) -> String {
+        let settled = format!("Settled {} as {decision}.", count(self.settled.len() as u64, "filing"));
+        match &self.left[..] {
+            [] => settled,
+            left => format!("{settled}\nWarning: {}.", left_out(left)),
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        let changed = (!self.changed.is_empty()).then(|| {
+            format!(
+                "these changed meanwhile, and were not settled: {}. Look at them again with `tidemark seals withheld`",
+                some(&self.changed)
+            )
+        });
+        let refused = (!self.refused.is_empty()).then(|| {
+            format!(
+                "these were not released, since they have no text, or another text of their revision or a higher one was \
+                 caught: {}. Have each sent to all three indexes under a higher revision. If all its texts may be shown, \
+                 add --whole",
+                some(&self.refused)
+            )
+        });
+        let failures = Vec::from_iter(changed.into_iter().chain(refused));
+        ensure!(failures.is_empty(), "{}", failures.join("\n"));
+        Ok(())
+    }
+}
+
+fn left_out(names: &[String]) -> String {
+    format!("these are withheld for another cause too, so settle them by id: {}", some(names))
+}
+
+fn some(names: &[String]) -> String {
+    let more = if names.len() > MOST_NAMED { format!(", {} in all", names.len()) } else { String::new() };
+    format!("{:?}{more}", &names[..names.len().min(MOST_NAMED)])
 }
 
 pub async fn list(client: &Client, format: &Format) -> Result<()> {
-    let filings = patiently(async || client.doubts().await).await?;
+    let filings = patiently(async || client.withheld().await).await?;
     ListingFile::of_cluster(client).await?.keep(&listed::of(&filings));
     format.print(&DoubtPage { filings, cursor: None }, |page| describe(&page.filings))
 }
 
 pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()> {
-    let (finding, word) = if args.public { (Finding::Public, "public") } else { (Finding::Sealed, "sealed") };
+    let (finding, decision) = args.decision();
     let file = ListingFile::of_cluster(client).await.context("nothing was settled")?;
     let mut listed = file.read().context("nothing was settled")?;
-    let mut filings = chosen(client, &args).await.context("nothing was settled")?;
+    let mut report = Report::default();
+    let mut filings = chosen(client, &args, &mut report).await.context("nothing was settled")?;
     let unseen = filings.extract_if(.., |filing| args.has_changed(filing, &listed));
-    let mut report = Report { changed: unseen.map(|filing| name(&filing)).collect(), ..Report::default() };
+    report.changed.extend(unseen.map(|filing| name(&filing)));
     if args.ids.is_empty() && !filings.is_empty() && !args.yes {
         note(rows(&filings));
-        if !confirm(format!("This settles {} as {word}.", count(filings.len() as u64, "filing")))? {
+        let warning = if args.sealed { " That cannot be undone." } else { "" };
+        if !confirm(format!(
+            "This settles {} as {decision}.{warning}",
+            count(filings.len() as u64, "filing")
+        ))? {
             bail!("nothing was settled");
         }
     }
     for part in filings.chunks(SettleRequest::MAX_LOOKS) {
-        let request =
-            SettleRequest { finding, whole: false, looks: part.iter().map(|it| it.look.clone()).collect() };
+        let looks = part.iter().map(|it| it.look.clone()).collect();
+        let request = SettleRequest { finding, whole: args.whole, looks };
         let answer = patiently(async || client.settle(&request).await).await;
-        let changed = answer.context("some may not be settled; see `tidemark seals doubts`")?.changed;
+        let answer = answer.context("some may not be settled; see `tidemark seals withheld`")?;
         for filing in part {
-            (if changed.contains(&filing.key) { &mut report.changed } else { &mut report.settled })
-                .push(name(filing));
-            listed.remove(&filing.key);
+            if answer.refused.contains(&filing.key) {
+                report.refused.push(name(filing));
+            } else if answer.changed.contains(&filing.key) {
+                report.changed.push(name(filing));
+            } else {
+                report.settled.push(name(filing));
+                listed.remove(&filing.key);
+            }
         }
     }
     // Otherwise the listing stays, so that the same command fails again.
     if report.changed.is_empty() {
         file.keep(&listed);
     }
-    format.print(&report, |it| format!("Settled {} as {word}.", count(it.settled.len() as u64, "filing")))?;
-    ensure!(
-        report.changed.is_empty(),
-        "these changed meanwhile, and were not settled: {:?}. Look at them again with `tidemark seals doubts`",
-        report.changed
-    );
-    Ok(())
+    format.print(&report, |it| it.describe(decision))?;
+    report.check()
 }
 
-async fn chosen(client: &Client, Settle { ids, rule, .. }: &Settle) -> Result<Vec<DoubtedFiling>> {
-    let mut filings = Vec::new();
-    for id in std::collections::BTreeSet::from_iter(ids) {
-        let filing = patiently(async || client.doubts_of(id).await).await?;
-        filings
-            .push(filing.with_context(|| format!("{id:?} is under no doubt; see `tidemark seals doubts`"))?);
+async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<Vec<DoubtedFiling>> {
+    let needs_all = args.ids.is_empty() || args.ids.iter().any(|id| id.starts_with("key:"));
+    let mut all = if needs_all { patiently(async || client.withheld().await).await? } else { Vec::new() };
+    if let Some(rule) = &args.rule {
+        all.retain(|filing| filing.doubts.iter().any(|it| it.is_of(rule)));
+        report.left.extend(all.extract_if(.., |it| !args.stays_within(rule, it)).map(|it| name(&it)));
+        if all.is_empty() {
+            ensure!(report.left.is_empty(), "{}", left_out(&report.left));
+            let rules = patiently(async || client.seal_rule_list().await).await?;
+            ensure!(
+                rules.find(rule).is_some(),
+                "no filing is withheld by rule {rule:?}, and no rule has that id; see `tidemark seals rules`"
+            );
+        }
     }
-    if ids.is_empty() {
-        filings = patiently(async || client.doubts().await).await?;
+    if args.ids.is_empty() {
+        return Ok(all);
     }
-    if let Some(rule) = rule {
-        let rule = rule
-            .parse::<tidemark_seals::RuleId>()
-            .ok()
-            .with_context(|| format!("{rule:?} is no rule's id"))?
-            .to_string();
-        filings.retain(|filing| filing.doubts.iter().all(|doubt| doubt.rule.as_ref() == Some(&rule)));
-        ensure!(
-            !filings.is_empty(),
-            "no filing is in doubt by rule {rule} alone; see `tidemark seals doubts`"
-        );
+    let mut named = Vec::new();
+    for id in BTreeSet::from_iter(&args.ids) {
+        let filing = match all.iter().find(|it| name(it) == *id) {
+            Some(filing) => Some(filing.clone()),
+            None => patiently(async || client.withheld_filing(id).await).await?,
+        };
+        named.push(filing.with_context(|| format!("{id:?} is not withheld; see `tidemark seals withheld`"))?);
     }
-    Ok(filings)
+    Ok(named)
 }
 
 fn name(filing: &DoubtedFiling) -> String {
@@ -129,7 +202,12 @@ fn name(filing: &DoubtedFiling) -> String {
 
 fn rows(filings: &[DoubtedFiling]) -> String {
     let rows = filings.iter().flat_map(|filing| {
-        let revision = filing.revision.map_or("-".into(), |it| it.to_string());
+        let remark = match filing {
+            DoubtedFiling { only_vectors: true, .. } => " (only vectors)",
+            DoubtedFiling { needs_revision: true, .. } => " (needs a higher one)",
+            _ => "",
+        };
+        let revision = or_dash(filing.revision) + remark;
         filing.doubts.iter().map(move |doubt| {
             [
                 name(filing),
@@ -144,7 +222,7 @@ fn rows(filings: &[DoubtedFiling]) -> String {
 
 pub(super) fn summary(filings: u64) -> String {
     format!(
-        "Withheld until an admin says whether they are sealed: {}. `tidemark seals doubts` lists them, and \
+        "Withheld until an admin decides: {}. `tidemark seals withheld` lists them, and \
          `tidemark seals settle ID --public` or `--sealed` decides.",
         count(filings, "filing")
     )
@@ -152,22 +230,7 @@ pub(super) fn summary(filings: u64) -> String {
 
 pub(super) fn describe(filings: &[DoubtedFiling]) -> String {
     match filings {
-        [] => "No filing is in doubt.".into(),
+        [] => "No filing is withheld.".into(),
         _ => format!("{}\n{}", rows(filings), summary(filings.len() as u64)),
-    }
-}
-
-/// Names the filings that an erasure leaves, if there are any.
-pub(super) async fn note_unerased(client: &Client) {
-    match client.doubts().await {
-        Ok(filings) if filings.is_empty() => {}
-        Ok(filings) => note(format!(
-            "No erasure removes a filing in doubt:\n{}\n{}",
-            rows(&filings[..filings.len().min(MOST_NAMED)]),
-            summary(filings.len() as u64)
-        )),
-        Err(error) => {
-            note(format!("No erasure removes a filing in doubt, and those could not be listed: {error}"))
-        }
     }
 }

@@ -133,8 +133,8 @@ pub async fn run(args: Args) -> Result<()> {
 fn check_none_lost(Outcome { lost, .. }: &Outcome) -> Result<()> {
     ensure!(
         lost.is_empty(),
-        "{} lost to a put of the same revision that came after the import began, or to a veil. The rest is saved. To \
-         replace such a put, run the command once more; to pass a veil, raise the revision:{}",
+        "{} lost to a put of the same revision that came after the import began. The rest is saved. To replace such a \
+         put, run the command once more:{}",
         count(lost.len() as u64, "filing"),
         String::from_iter(lost.iter().take(10).map(|id| format!("\n  {id:?}")))
     );
@@ -145,8 +145,7 @@ fn check_none_withheld(withheld: &[Withheld]) -> Result<()> {
     let causes = BTreeMap::from_iter(withheld.iter().map(|put| (&put.id, put.cause)));
     ensure!(
         causes.is_empty(),
-        "everything is saved, but {} may be sealed, and will not be shown until an admin says otherwise. See `tidemark \
-         seals doubts`:{}",
+        "everything is saved, but {} will be withheld until an admin decides. See `tidemark seals withheld`:{}",
         count(causes.len() as u64, "filing"),
         String::from_iter(causes.iter().take(10).map(|(id, cause)| format!("\n  {id:?}: {cause}")))
     );

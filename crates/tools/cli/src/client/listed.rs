@@ -1,4 +1,4 @@
-//! What `tidemark seals doubts` last showed this user of a cluster.
+//! What `tidemark seals withheld` last showed this user of a cluster.
 //!
 //! An admin may take hours to look a filing up, and the finding holds only for the filing as it was listed. The file has
 //! only hashes, so it keeps nothing from an erasure.
@@ -30,7 +30,7 @@ impl ListingFile {
     pub fn read(&self) -> Result<Listing> {
         let Some(path) = self.0.as_ref().filter(|path| path.exists()) else { return Ok(Listing::new()) };
         let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
-        read().with_context(|| format!("cannot read {}; run `tidemark seals doubts` again", path.display()))
+        read().with_context(|| format!("cannot read {}; run `tidemark seals withheld` again", path.display()))
     }
 
     /// An admin without a cache must still be able to list and settle, so a failure is only reported.

@@ -16,10 +16,8 @@ use tidemark_client::api::{Seal, SearchFilter, json_problem};
 use tidemark_core::Timestamp;
 use tidemark_seals::{ExportedFact, Fact};
 
-/// Version 1 has no past seals, version 2 no times of rules, version 3 no veils or ids of orders, version 4 no
-/// recoveries in its veils, and version 5 no doubts, no digests of what was shown, and no veil over a day apart from its times.
-/// Version 6 has no notes of unjudged puts or of sweeps over veils.
-const VERSION: u32 = 7;
+/// Each version has added kinds of fact, which an earlier program would refuse or misread. Version 8 has releases.
+const VERSION: u32 = 8;
 
 /// One line.
 #[derive(Serialize, Deserialize)]
@@ -38,6 +36,7 @@ pub enum Entry {
     Order(String),
     /// An ended order.
     PastSeal(String),
+    /// Only versions 4 to 7 have it.
     Veil(String),
     Doubt(String),
     Settlement(String),

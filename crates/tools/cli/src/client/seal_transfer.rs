@@ -1,15 +1,19 @@
 //! `tidemark seals export` and `tidemark seals import`.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::Serialize;
 use tidemark_client::{
     Client,
-    api::{DoubtedFiling, SealImport, SealRule, SearchFilter, Status},
+    api::{SealImport, SealRule, SealRuleList, SearchFilter},
 };
-use tidemark_core::{Doubt, Timestamp, Veil, limits::MAX_BATCH_OPS};
-use tidemark_seals::{End, ExportedFact, ExportedVeil, Extent, Fact, RuleId, SealOrder, StandingOrder};
+use tidemark_core::{Revision, Timestamp, limits::MAX_BATCH_OPS};
+use tidemark_seals::{End, ExportedFact, Extent, Fact, RuleId, SealOrder, StandingOrder};
 
 use super::{
     doubts,
@@ -19,7 +23,7 @@ use super::{
     seals::{describe, json},
 };
 
-/// For one request: about 10,000 veils.
+/// For one request: about 8,000 withholdings.
 const FACT_BYTES: usize = 1 << 20;
 
 pub async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> {
@@ -40,25 +44,23 @@ pub async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Tota
 pub struct Report {
     #[serde(flatten)]
     totals: Totals,
-    /// The filings in doubt that the imported seals concern.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    withheld: Vec<DoubtedFiling>,
-    #[serde(skip)]
-    is_refilling: bool,
+    /// The filings that the cluster now withholds.
+    withheld: u64,
     /// This cluster has lifted them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rules_left_out: Vec<SearchFilter>,
+    /// Audit logs name their lifts, but not whether those were saved.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    rules_perhaps_lifted: Vec<SealRule>,
     /// Why the cluster is closed to searches, if it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     closed: Option<String>,
-    /// One of the rules that were left out has no id of its own, so only clocks say that the lift was of that very rule.
     #[serde(skip)]
-    is_lift_in_doubt: bool,
+    imported_rules: Vec<SealRule>,
     #[serde(skip)]
     other_rules: Vec<SealRule>,
-    /// The other cluster has lifted its own rules with these filters.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub rules_lifted_elsewhere: Vec<SealRule>,
+    #[serde(skip)]
+    old_seals: u64,
 }
 
 /// Sends the entries in requests of a bounded size.
@@ -73,6 +75,14 @@ impl Batches<'_> {
         self.fact_bytes += word.len();
         self.next.past_seals.push(word);
         self.send_if_full().await
+    }
+
+    /// Returns once these and all earlier entries are saved.
+    async fn send_all(&mut self, words: impl IntoIterator<Item = String>) -> Result<()> {
+        for word in words {
+            self.add_fact(word).await?;
+        }
+        self.send().await
     }
 
     async fn send_if_full(&mut self) -> Result<()> {
@@ -91,15 +101,11 @@ impl Batches<'_> {
     }
 }
 
-/// The orders go last, so their sweeps find only what the deletes and veils have left. The ends precede those that stand,
-/// but the lift of a rule that was made again follows it, so that one always stands.
+/// All that hides goes before all that shows, so an import that is cut short shows nothing which it would hide in the end.
 pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<Report> {
     let mut batches = Batches { client, next: SealImport::default(), fact_bytes: 0 };
     let mut totals = Totals::default();
-    let mut standing = Vec::new();
-    let mut ended = BTreeSet::new();
-    let mut ends = Vec::new();
-    let mut keys = BTreeSet::new();
+    let (mut standing, mut ends, mut releases) = (Vec::new(), Vec::new(), Vec::new());
     for entry in entries {
         let entry = entry?;
         totals.add(&entry);
@@ -108,122 +114,84 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
                 batches.next.seals.push(seal);
                 batches.send_if_full().await?;
             }
-            Entry::Settlement(word) => batches.add_fact(word).await?,
-            Entry::Order(word) | Entry::PastSeal(word) | Entry::Veil(word) | Entry::Doubt(word) => {
-                match word.parse::<ExportedFact>()?.fact {
-                    Fact::Standing(StandingOrder { order, .. }) => standing.push(order),
-                    Fact::Ended(order) => {
-                        ended.insert(order.id);
-                        ends.push((order, word));
-                    }
-                    Fact::Veil(Veil { key, .. })
-                    | Fact::ExportedVeil(ExportedVeil { veil: Veil { key, .. }, .. })
-                    | Fact::Doubt(Doubt { key, .. }) => {
-                        keys.insert(u128::from_be_bytes(key.0));
-                        batches.add_fact(word).await?;
-                    }
-                    Fact::FoundPublic(_) | Fact::Note(_) => batches.add_fact(word).await?,
-                }
-            }
+            Entry::Order(word)
+            | Entry::PastSeal(word)
+            | Entry::Veil(word)
+            | Entry::Doubt(word)
+            | Entry::Settlement(word) => match word.parse::<ExportedFact>()?.fact {
+                Fact::Standing(StandingOrder { order, .. }) => standing.push(order),
+                Fact::Ended(order) => ends.push((order, word)),
+                Fact::FoundPublic(it) | Fact::Note(it) if it.reopened().is_none() => releases.push(word),
+                _ => batches.add_fact(word).await?,
+            },
             Entry::Rule(filter) => standing.push(earlier_rule(filter, Timestamp(0))),
             Entry::DatedRule { filter, created } => standing.push(earlier_rule(filter, created)),
             Entry::TidemarkSeals(_) | Entry::End(_) => {}
         }
     }
+    let ended = BTreeSet::from_iter(ends.iter().map(|(end, _)| end.id));
     standing.retain(|order| !ended.contains(&order.id));
-    let lifts =
-        ends.iter().filter(|(it, _)| it.through == Extent::Forever.through() && it.end != End::Recorded);
-    let lifted = BTreeSet::from_iter(lifts.map(|(lift, _)| lift.id.rule));
+    // Ends make room, so they go first. But the lift of a rule that was made again follows it, so that one always stands.
+    // A lift of 0.3.0 or earlier names no order, and keeps a rule out only by coming before it.
     let filters = BTreeSet::from_iter(standing.iter().map(SealOrder::rule));
-    // An earlier release's lift names no order, and keeps a rule out only by coming before it.
     let (last, first): (Vec<_>, Vec<_>) = ends
         .into_iter()
-        .partition(|(lift, _)| filters.contains(&lift.id.rule) && !matches!(lift.end, End::Earlier(_)));
-    for (_, word) in first {
-        batches.add_fact(word).await?;
-    }
-    batches.send().await?;
-    for order in &standing {
-        let fact = Fact::Standing(StandingOrder::foreign(order.clone()));
-        batches.add_fact(ExportedFact::new(fact, None).to_string()).await?;
-    }
-    batches.send().await?;
-    for (_, word) in last {
-        batches.add_fact(word).await?;
-    }
-    batches.send().await?;
-
+        .partition(|(end, _)| filters.contains(&end.id.rule) && !matches!(end.end, End::Earlier(_)));
+    let word = |order: &SealOrder| {
+        ExportedFact::new(Fact::Standing(StandingOrder::foreign(order.clone())), None).to_string()
+    };
+    batches.send_all(first.into_iter().map(|(_, word)| word)).await?;
+    batches.send_all(standing.iter().map(word)).await?;
+    batches.send_all(last.into_iter().map(|(_, word)| word)).await?;
     while patiently(async || client.finish_sweeps().await).await?.unswept > 0 {}
-    let Status { closed, refilling_since, .. } = patiently(async || client.status().await).await?;
-    let orders = BTreeSet::from_iter(ended.iter().map(|id| id.rule).chain(filters));
-    let mut withheld = patiently(async || client.doubts().await).await?;
-    withheld.retain(|filing| {
-        let mut rules = filing.doubts.iter().filter_map(|doubt| doubt.rule.as_ref()?.parse().ok());
-        rules.any(|rule| orders.contains(&rule))
-            || u128::from_str_radix(&filing.key, 16).is_ok_and(|key| keys.contains(&key))
-    });
-    standing.retain(SealOrder::is_rule);
-    standing.sort_by_key(SealOrder::rule);
-    standing.dedup_by_key(|order| order.rule());
-    let imported = BTreeSet::from_iter(standing.iter().map(SealOrder::rule));
-    let mut rules = patiently(async || client.seal_rules().await).await?;
-    let is_imported = |rule: &mut SealRule| rule.id.parse().is_ok_and(|id| imported.contains(&id));
-    let in_force =
-        BTreeSet::<RuleId>::from_iter(rules.extract_if(.., is_imported).flat_map(|rule| rule.id.parse()));
-    standing.retain(|order| !in_force.contains(&order.rule()));
-    totals.rules = in_force.len() as u64;
-    Ok(Report {
-        totals,
-        withheld,
-        is_refilling: refilling_since.is_some(),
-        rules_left_out: standing.iter().map(|order| SearchFilter((*order.filter).clone())).collect(),
-        closed: closed.map(|closed| closed.message),
-        is_lift_in_doubt: standing
-            .iter()
-            .any(|it| *it == SealOrder::of_earlier_rule(it.filter.clone(), it.created)),
-        rules_lifted_elsewhere: rules
-            .extract_if(.., |it| it.id.parse().is_ok_and(|id| lifted.contains(&id)))
-            .collect(),
-        other_rules: rules,
-    })
+    batches.send_all(releases).await?;
+    Report::new(client, totals, standing).await
 }
 
 fn earlier_rule(filter: SearchFilter, created: Timestamp) -> SealOrder {
     SealOrder::of_earlier_rule(Arc::new(filter.0), created)
 }
 
+/// Orders that share it are one rule to users.
+type Name = (Option<RuleId>, Revision);
+
+fn name(rule: &SealRule) -> Name {
+    (rule.id.parse().ok(), rule.through.unwrap_or(Extent::Forever.through()))
+}
+
 impl Report {
-    pub fn check(&self) -> Result<()> {
-        ensure!(
-            !self.is_lift_in_doubt,
-            "all else was imported, but a rule of an earlier release seems to have been lifted here, and was left out. If \
-             the old cluster still has it, its filings are NOT sealed here: run `tidemark seal --filter FILTER --forever`"
-        );
-        ensure!(
-            self.rules_lifted_elsewhere.is_empty(),
-            "all was imported, but the other cluster has lifted rules that were also made separately, and those STILL seal \
-             here. Run `tidemark seals lift RULE` for each. If one should stand, make it on the other cluster too:\n{}",
-            describe(&self.rules_lifted_elsewhere)
-        );
-        ensure!(
-            self.withheld.is_empty(),
-            "all was imported, but the seals may or may not cover these filings, so they are withheld:\n{}",
-            doubts::describe(&self.withheld)
-        );
-        Ok(())
+    async fn new(client: &Client, mut totals: Totals, sent: Vec<SealOrder>) -> Result<Self> {
+        let mut sent =
+            BTreeMap::from_iter(sent.into_iter().map(|it| ((Some(it.rule()), it.extent.through()), it)));
+        let SealRuleList { rules, old_seals } = patiently(async || client.seal_rule_list().await).await?;
+        let (imported_rules, other_rules): (Vec<_>, _) =
+            rules.into_iter().partition(|rule| sent.remove(&name(rule)).is_some());
+        totals.rules = imported_rules.len() as u64;
+        Ok(Self {
+            totals,
+            withheld: patiently(async || client.withheld().await).await?.len() as u64,
+            rules_left_out: sent.values().map(|order| SearchFilter((*order.filter).clone())).collect(),
+            rules_perhaps_lifted: Vec::new(),
+            closed: patiently(async || client.status().await).await?.closed.map(|closed| closed.message),
+            imported_rules,
+            other_rules,
+            old_seals: old_seals.len() as u64,
+        })
+    }
+
+    pub fn note_unsure_lifts(&mut self, is_unsure: impl Fn(RuleId) -> bool) {
+        let rules = self.imported_rules.iter().chain(&self.other_rules);
+        self.rules_perhaps_lifted = rules.filter(|it| name(it).0.is_some_and(&is_unsure)).cloned().collect();
     }
 }
 
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} and {}.", count(self.seals, "delete"), count(self.rules, "rule"))?;
-        if self.veils + self.past_seals > 0 {
-            write!(
-                f,
-                " With them came {} and {}.",
-                count(self.veils, "veil"),
-                count(self.past_seals, "ended order")
-            )?;
+        let withholdings = self.veils + self.doubts;
+        if withholdings + self.past_seals > 0 {
+            let ends = count(self.past_seals, "ended rule");
+            write!(f, " With them came {} and {ends}.", count(withholdings, "withholding"))?;
         }
         Ok(())
     }
@@ -235,18 +203,26 @@ impl fmt::Display for Report {
         for filter in &self.rules_left_out {
             write!(f, "\nWarning: the rule {} has been lifted here, and stays lifted.", json(filter))?;
         }
+        if !self.rules_perhaps_lifted.is_empty() {
+            let rules = describe(&self.rules_perhaps_lifted);
+            write!(
+                f,
+                "\nWarning: the logs don't say whether these rules were lifted, so they stand:\n{rules}"
+            )?;
+        }
         if !self.other_rules.is_empty() {
             write!(
                 f,
-                "\nThe file lacks these rules, which go on sealing here:\n{}",
+                "\nThe file lacks these rules, which go on withholding here:\n{}",
                 describe(&self.other_rules)
             )?;
         }
-        if self.is_refilling {
-            write!(
-                f,
-                "\nThe cluster is refilling. Run `tidemark seals caught-up` once the writers have caught up."
-            )?;
+        if self.old_seals > 0 {
+            let old_seals = count(self.old_seals, "old seal");
+            write!(f, "\nPuts are also tested against {old_seals}, which `tidemark seals rules` lists.")?;
+        }
+        if self.withheld > 0 {
+            write!(f, "\n{}", doubts::summary(self.withheld))?;
         }
         self.closed.as_ref().map_or(Ok(()), |message| write!(f, "\nNote that {message}."))
     }

@@ -1,4 +1,4 @@
-//! `tidemark seals`: listing and lifting rules, and carrying seals and rules to another cluster.
+//! `tidemark seals`: listing and lifting rules, deciding on withheld filings, and carrying seals to another cluster.
 
 use std::path::PathBuf;
 
@@ -6,12 +6,13 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tidemark_client::{
     Client,
-    api::{Refill, SealRule, SealRuleList},
+    api::{Lifted, OldSeal, SealRule, SealRuleList},
 };
+use tidemark_core::Revision;
 
 use super::{
-    audit_log,
-    output::{count, table},
+    audit_log, doubts,
+    output::table,
     seal::patiently,
     seal_file,
     seal_transfer::{export, import},
@@ -21,24 +22,19 @@ pub type Args = super::Subcommands<Command>;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the rules that `seal --where … --forever` has left
+    /// List the rules that `seal --where` has made
     Rules,
-    /// Stop a rule from sealing later filings. What it has sealed stays sealed
+    /// End a rule, once its docket is public again. What it has withheld stays withheld
     Lift {
         #[arg(value_name = "RULE")]
         id: String,
     },
-    /// After a forced recovery, let the rules that stand act again. Lift the others first
-    Confirm,
-    /// Before writers deliver history again: withhold, and don't delete or show, the puts that a seal may have covered
-    Refill,
-    /// End a refill, once the writers have delivered all their history. A restore, a forced recovery or an import begins one too
-    CaughtUp,
-    /// List the filings that are withheld because they may be sealed
-    Doubts,
-    /// Say whether such filings are public or sealed
-    Settle(super::doubts::Settle),
-    /// Write every delete, veil, rule and lift to a file
+    /// List the filings that are withheld until an admin decides
+    #[command(alias = "doubts")]
+    Withheld,
+    /// Decide whether withheld filings are public or sealed
+    Settle(doubts::Settle),
+    /// Write every seal, rule and decision to a file
     Export { file: PathBuf },
     /// Add the seals of such a file, or of audit logs, to this cluster. Running it again changes nothing
     Import {
@@ -56,65 +52,39 @@ pub enum Command {
 pub async fn run(Args { command, format, client }: Args) -> Result<()> {
     let client = Client::new(&client)?;
     match command {
-        Command::Rules => format
-            .print(&SealRuleList { rules: client.seal_rules().await?, old_seals: Vec::new() }, |list| {
-                describe(&list.rules)
-            }),
-        Command::Lift { id } => format.print(&client.lift_seal_rule(&id).await?, |rule| {
-            format!("Lifted rule {}, {}. What it has sealed stays sealed.", rule.id, json(&rule.filter))
-        }),
-        Command::Confirm => {
-            let request = super::open::closure(&client).await?;
-            patiently(async || client.confirm_rules(&request).await).await?;
-            format.print(&SealRuleList { rules: client.seal_rules().await?, old_seals: Vec::new() }, |list| {
-                format!("Confirmed {}.", count(list.rules.len() as u64, "rule"))
-            })
-        }
-        Command::Refill => format.print(&patiently(async || client.begin_refill().await).await?, |_| {
-            "The cluster is refilling. Run `tidemark seals caught-up` once the writers have finished.".into()
-        }),
-        Command::CaughtUp => {
-            // A gateway that can't reach the log may know of no refill. The call then fails, as it names none.
-            let since = patiently(async || client.status().await).await?.refilling_since.unwrap_or_default();
-            patiently(async || client.end_refill(&Refill { since }).await).await?;
-            format.print(&serde_json::json!({}), |_| {
-                "The cluster is not refilling. `tidemark seals doubts` lists the filings that it withholds.".into()
-            })
-        }
-        Command::Doubts => super::doubts::list(&client, &format).await,
-        Command::Settle(args) => super::doubts::settle(&client, &format, args).await,
+        Command::Rules => format.print(&client.seal_rule_list().await?, describe_all),
+        Command::Lift { id } => format.print(&client.lift_seal_rule(&id).await?, describe_lift),
+        Command::Withheld => doubts::list(&client, &format).await,
+        Command::Settle(args) => doubts::settle(&client, &format, args).await,
         Command::Export { file } => {
             let totals = export(&client, seal_file::Writer::create(&file)?).await;
             format.print(&totals.context("nothing was exported")?, |totals| format!("Exported {totals}"))
         }
-        Command::Import { file, audit_log, logs_are_whole } => {
-            let mut doubts = None;
-            let report = match &file {
-                Some(file) => import(&client, seal_file::read(file).context("nothing was imported")?).await,
-                None => {
-                    let (entries, mut found) = audit_log::read(&audit_log).context("nothing was imported")?;
-                    if logs_are_whole {
-                        found.take_logs_as_whole();
-                    }
-                    doubts = Some(found);
-                    import(&client, entries).await
-                }
-            };
-            let mut report = report.context("the import did not finish; run it again")?;
-            report.rules_lifted_elsewhere.retain(|rule| !doubts.iter().any(|it| it.has_unknown_lift(rule)));
-            format.print(&report, ToString::to_string)?;
-            if let Some(doubts) = doubts {
-                let whole_through =
-                    audit_log::whole_through(&patiently(async || client.status().await).await?);
-                doubts.check(&patiently(async || client.seal_rules().await).await?, whole_through)?;
+        Command::Import { file: Some(file), .. } => {
+            let entries = seal_file::read(&file).context("nothing was imported")?;
+            format.print(&import(&client, entries).await.context(UNFINISHED)?, ToString::to_string)
+        }
+        Command::Import { file: None, audit_log, logs_are_whole } => {
+            let (entries, mut unknowns) = audit_log::read(&audit_log).context("nothing was imported")?;
+            if logs_are_whole {
+                unknowns.take_logs_as_whole();
             }
-            report.check()
+            let mut report = import(&client, entries).await.context(UNFINISHED)?;
+            report.note_unsure_lifts(|rule| unknowns.is_lift_unsure(rule));
+            format.print(&report, ToString::to_string)?;
+            unknowns.check(audit_log::whole_through(&patiently(async || client.status().await).await?))
         }
     }
 }
 
+const UNFINISHED: &str = "the import did not finish; run it again";
+
 pub(super) fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("a filter is plain data")
+}
+
+fn extent(through: Option<Revision>) -> String {
+    through.map_or("all".into(), |revision| format!("through {revision}"))
 }
 
 pub(super) fn describe(rules: &[SealRule]) -> String {
@@ -123,7 +93,29 @@ pub(super) fn describe(rules: &[SealRule]) -> String {
     }
     let row = |rule: &SealRule| {
         let swept = if rule.swept { "yes" } else { "not yet" };
-        [rule.id.clone(), rule.created.to_string(), swept.into(), json(&rule.filter)]
+        [rule.id.clone(), rule.created.to_string(), swept.into(), extent(rule.through), json(&rule.filter)]
     };
-    table(["rule", "created", "swept", "filter"], rules.iter().map(row))
+    table(["rule", "created", "swept", "revisions", "filter"], rules.iter().map(row))
+}
+
+fn describe_all(SealRuleList { rules, old_seals }: &SealRuleList) -> String {
+    if old_seals.is_empty() {
+        return describe(rules);
+    }
+    format!(
+        "{}\n\nThese seals by filter had ended before 0.6.0. Each withholds the puts that match it, until it is lifted:\n{}",
+        describe(rules),
+        table(["old seal", "revisions"], old_seals.iter().map(|it| [it.id.clone(), extent(it.through)]))
+    )
+}
+
+fn describe_lift(lifted: &Lifted) -> String {
+    let (id, what) = match lifted {
+        Lifted::Rule(SealRule { id, filter, .. }) => (id, format!("rule {id}, {}", json(filter))),
+        Lifted::OldSeal(OldSeal { id, .. }) => (id, format!("the old seal {id}")),
+    };
+    format!(
+        "Lifted {what}. What it has withheld stays withheld. To release that, run `tidemark seals settle --rule {id} \
+         --public --whole`."
+    )
 }

@@ -69,14 +69,7 @@ async fn accept(client: &Client, writer: &str, what: &str) -> Result<()> {
     for index in Index::ALL {
         remove_if_present(client, index, writer).await?;
     }
-    print(format!("No {what} counts as staleness."))?;
-    if patiently(async || client.status().await).await?.refilling_since.is_some() {
-        print(
-            "The cluster is still refilling, for another reason. Run `tidemark seals caught-up` once all writers have \
-             delivered their history.",
-        )?;
-    }
-    Ok(())
+    print(format!("No {what} counts as staleness."))
 }
 
 pub async fn remove_if_present(client: &Client, index: Index, writer: &str) -> Result<()> {

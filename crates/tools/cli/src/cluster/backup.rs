@@ -194,8 +194,7 @@ fn next_steps(backup: &Backup, sealing: &str, closure: Option<Closure>, may_lack
     format!(
         "{sealing}{opening}{repeating}\nHave the writers deliver again from {}, or from earlier if they send no \
          watermarks and were behind then. Searches count as no fresher than that until they have done so and sent \
-         watermarks, or you run `tidemark staleness accept-backup`. Run it in any case once they have caught up: until \
-         then, a put that a seal may have covered is withheld.",
+         watermarks, or you run `tidemark staleness accept-backup`. Then check `tidemark seals withheld`.",
         puts_reach(backup)
     )
 }
@@ -260,7 +259,7 @@ fn contents(backup: &Backup) -> String {
         documents.dense,
         documents.token,
         count(seals.count(), "delete"),
-        count(seals.veil_count(), "veil"),
+        count(seals.fact_count(), "note") + " on withheld filings",
         count(seals.rule_count(), "seal rule")
     )
 }

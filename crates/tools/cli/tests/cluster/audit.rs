@@ -120,7 +120,7 @@ async fn holds_that_an_erasure_ends_and_admins_reads_are_recorded() {
 }
 
 #[tokio::test]
-async fn a_rule_whose_lift_has_no_outcome_is_named_and_still_binds_the_earlier_receipts() {
+async fn a_rule_whose_lift_has_no_outcome_stands_and_is_named() {
     let small = Settings { partitions: 1, replicas: 1, retention_ms: 1000, ..SETTINGS };
     let (old, new) =
         tokio::join!(Cluster::start_with(small.clone(), |_| {}), Cluster::start_with(small, |_| {}));
@@ -142,19 +142,18 @@ async fn a_rule_whose_lift_has_no_outcome_is_named_and_still_binds_the_earlier_r
     fs::write(desk.path().join("log"), String::from_iter(until_killed)).unwrap();
 
     on_backup(&["restore", "--accept-missing-seals"], &new).await;
-    let failure = desk.run(&new, "seals import --logs-are-whole --audit-log log").await.unwrap_err();
-    assert_says(&failure, &["NOT in force", r#"{"docket":["sealed"]}"#]);
+    let said = desk.run(&new, "seals import --logs-are-whole --audit-log log").await.unwrap();
+    assert_says(&said, &["whether these rules were lifted, so they stand", r#"{"docket":["sealed"]}"#]);
     new.load(&[in_docket(0, 2, "open"), in_docket(2, 1, "sealed")]).await;
     crate::closure::open(&new).await;
-    crate::refills::settle_as_public(&new, &[2]).await;
+    crate::backup::deciding::release(&new, &[0, 2]).await;
     assert_eq!(shown(&new).await, names(0..3));
     let opened = new.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(ids(&opened), names([1]));
 
-    desk.run(&new, &format!("seals settle {} --sealed", name(0))).await.unwrap();
-    desk.run(&new, "seals caught-up").await.unwrap();
-    desk.run(&new, "seal --where docket=sealed --forever").await.unwrap();
+    fs::write(desk.path().join("log"), log).unwrap();
     desk.run(&new, "seals import --logs-are-whole --audit-log log").await.unwrap();
+    assert_eq!(desk.json(&new, "seals rules").await["rules"], json!([]));
 }
 
 fn faketime() -> Option<PathBuf> {
@@ -204,7 +203,8 @@ async fn repeating_the_whole_log_makes_the_lost_seals_of_a_slow_clock_and_no_oth
 
     // These seals survive. Filing 0 is redacted, and 1 and 2 come to dockets that are no longer sealed.
     old.load(&[in_docket(0, 1, "redacted")]).await;
-    desk.run(&old, "seal --where docket=redacted --through 1").await.unwrap();
+    let rule = crate::backup::deciding::make_rule(&old, "redacted", "--through 1").await;
+    crate::backup::deciding::lift(&old, &rule).await;
     seal_and_lift("reopened").await;
     old.load(&[in_docket(0, 2, "redacted"), in_docket(1, 1, "redacted"), in_docket(2, 1, "reopened")]).await;
     old.load(&[in_docket(3, 1, "open"), in_docket(4, 1, "lifted")]).await;

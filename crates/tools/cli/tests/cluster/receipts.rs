@@ -283,8 +283,9 @@ async fn a_seal_by_filter_that_finds_no_filing_still_withholds_a_cited_revision(
     let answer = cluster.search(json!({"receipt": true, "session": session})).await;
     let session = cluster.load(&[filing("26-78", 2)]).await;
     cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
-    run(&cluster, &["seal", "--where", "docket=26-77", "--through", "1", "--dry-run"]).await.unwrap_err();
+    run(&cluster, &["seal", "--where", "docket=26-77", "--through", "1", "--dry-run"]).await.unwrap();
     assert_reopens(&cluster, &answer, &[]).await;
-    run(&cluster, &["seal", "--where", "docket=26-77", "--through", "1", "--yes"]).await.unwrap_err();
+    let said = run(&cluster, &["seal", "--where", "docket=26-77", "--through", "1", "--yes"]).await.unwrap();
+    assert!(said.contains("no unsealed filing matches"), "{said}");
     assert_reopens(&cluster, &answer, &[1]).await;
 }

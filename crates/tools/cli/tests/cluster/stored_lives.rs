@@ -1,5 +1,6 @@
 //! A release's cluster opens whole after a long life: veils, a rule, cold tombstones, an erasure, a hold and a split.
-//! So do its backup, its seals file and its receipts. The release itself recorded the answers.
+//! So do its backup, its seals file and its receipts. The release itself recorded the answers. They differ only in the
+//! corrections that kept a veiled revision, which are withheld until an admin releases them.
 
 use std::{
     fs,
@@ -11,6 +12,7 @@ use tidemark_wire::map::Settings;
 use tokio::process::Command;
 
 use crate::{
+    backup::deciding::settle,
     harness::*,
     seals::in_docket,
     upgrades::{create_to_store, create_with_shards, pack, unpack},
@@ -22,6 +24,8 @@ const SEALS_FILE: &str = "seals.jsonl";
 const SHAPE: Settings = Settings { partitions: 1, replicas: 1, retention_ms: 5000, ..SETTINGS };
 /// Ids that were deleted and never put. Their tombstones are the first to go cold.
 const COLD: std::ops::Range<usize> = 100..400;
+
+const CORRECTED: [usize; 4] = [10, 11, 20, 21];
 
 fn archives() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored_lives")
@@ -73,6 +77,35 @@ async fn hits(cluster: &Cluster) -> Value {
     })
 }
 
+/// Takes the corrected filings out of every list.
+fn without_corrected(answer: &Value) -> Value {
+    let is_corrected = |it: &Value| CORRECTED.iter().any(|&rank| *it == name(rank) || it["id"] == name(rank));
+    match answer {
+        Value::Array(items) => items.iter().filter(|it| !is_corrected(it)).map(without_corrected).collect(),
+        Value::Object(parts) => parts.iter().map(|(key, it)| (key.clone(), without_corrected(it))).collect(),
+        other => other.clone(),
+    }
+}
+
+async fn assert_has_contents(cluster: &Cluster, record: &Value) {
+    let mut found = contents(cluster, &record["receipts"]).await;
+    let documents = found["documents"].as_array_mut().unwrap();
+    for rank in CORRECTED.into_iter().rev() {
+        let document = documents.remove(rank);
+        assert_eq!((&document["revision"], &document["text"]), (&json!(1), &Value::Null));
+    }
+    assert_eq!(found, without_corrected(&record["contents"]));
+}
+
+/// The upgrade has destroyed none of them.
+async fn assert_corrections_return(cluster: &Cluster, record: &Value) {
+    settle(cluster, &CORRECTED, "--public --whole").await.unwrap();
+    let found = contents(cluster, &json!([])).await;
+    for part in ["shown", "documents"] {
+        assert_eq!(found[part], record["contents"][part]);
+    }
+}
+
 /// Delivers what the cold tombstones, the veils and the rule cover, and one public filing.
 async fn assert_seals_bind(cluster: &Cluster) {
     let mut expected = ids(&search_all(cluster, json!({})).await);
@@ -93,9 +126,10 @@ async fn a_long_lived_cluster_opens_whole_with_its_backup_seals_file_and_receipt
         for _ in 0..2 {
             cluster.local.stop().await;
             cluster.start_stopped().await;
-            assert_eq!(contents(&cluster, &record["receipts"]).await, record["contents"]);
-            assert_eq!(hits(&cluster).await, record["hits"]);
+            assert_has_contents(&cluster, &record).await;
+            assert_eq!(hits(&cluster).await, without_corrected(&record["hits"]));
         }
+        assert_corrections_return(&cluster, &record).await;
         assert_seals_bind(&cluster).await;
         cluster.kill_all().await;
 
@@ -103,7 +137,8 @@ async fn a_long_lived_cluster_opens_whole_with_its_backup_seals_file_and_receipt
         let seeds = restored.local.layout.seeds();
         run(PROGRAM, &root, &["restore", BACKUP, "--join", &seeds, "--accept-missing-seals"]).await;
         run(PROGRAM, &root, &["open", "--url", &restored.url]).await;
-        assert_eq!(contents(&restored, &record["receipts"]).await, record["contents"]);
+        assert_has_contents(&restored, &record).await;
+        assert_corrections_return(&restored, &record).await;
         assert_seals_bind(&restored).await;
 
         let (moved, _) = create_to_store(PROGRAM, SHAPE).await;

@@ -6,10 +6,6 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tidemark_core::{
-    Commit, Condition, DocKey, Filter, MatchedValues, PutStamp, PutVersion, Revision, Scalar, Veil,
-};
-use tidemark_seals::{ExportedFact, Fact};
 use tidemark_wire::map::Settings;
 use tokio::process::Command;
 
@@ -84,30 +80,6 @@ async fn a_releases_rules_receipts_and_erasure_hold_in_its_cluster_and_its_backu
         assert_rule_seals_arrivals(&cluster).await;
         cluster.kill_all().await;
     }
-}
-
-#[tokio::test]
-async fn a_row_of_a_backup_without_stamps_is_veiled_by_later_puts_and_not_by_its_drafts() {
-    let (mut cluster, _turn) = unpack(&archives().join("34e5082.tar.zst")).await;
-    let backup = cluster.node("log-1").folder.with_file_name(BACKUP);
-    cluster.start_stopped().await;
-    let restored = Cluster::start().await;
-    let mut restore = Command::new(PROGRAM);
-    restore.arg("restore").arg(backup).args(["--join", &restored.local.layout.seeds()]);
-    outcome(restore.args(["--seals-from", &cluster.local.layout.seeds()])).await.unwrap();
-
-    let rule: ExportedFact = cluster.client.export_seals(None).await.unwrap().past_seals[0].parse().unwrap();
-    let now = Commit(cluster.write("keyword", json!([])).await["commit"].as_u64().unwrap());
-    let filter = Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Integer(7)]))]);
-    let veils = [(10, PutStamp::before(Commit(1))), (11, PutStamp::at(now))].map(|(rank, stamp)| {
-        let (version, matched) =
-            (PutVersion { revision: Revision(1), stamp }, MatchedValues::of(&filter, r#"{"docket": 7}"#));
-        ExportedFact::new(Fact::Veil(Veil::new(DocKey::of(&name(rank)), version, matched)), rule.cluster)
-            .to_string()
-    });
-    restored.post("/v1/seals", json!({"seals": [], "past_seals": veils})).await.unwrap();
-    let read = restored.read("keyword", json!({"ids": names([10, 11])})).await;
-    assert_eq!([0, 1].map(|place| read["documents"][place]["veiled"] == true), [false, true]);
 }
 
 /// Run at each release, with its program:

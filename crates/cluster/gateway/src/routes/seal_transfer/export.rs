@@ -1,13 +1,10 @@
-//! Listing all of a cluster's seals and doubts, with what it shows in spite of them.
+//! Listing all of a cluster's rules, deletes, withholdings and releases.
 
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealPage, SealQuery};
-use tidemark_core::{Commits, Digest, Index};
-use tidemark_seals::{ExportedFact, ExportedVeil, Fact, OrderId};
-use tidemark_wire::{
-    seals::Position,
-    shard::{Inventory, Stocked},
-};
+use tidemark_core::{Commits, Index};
+use tidemark_seals::{ExportedFact, Fact, OrderId};
+use tidemark_wire::{seals::Position, shard::Inventory};
 use tokio::time::Instant;
 
 use crate::{
@@ -22,32 +19,31 @@ use crate::{
 
 /// The documents that one page looks at. Each page is a pass over a partition's table, and about 10 MB of JSON at most.
 const PAGE: u32 = 100_000;
-/// The veiled filings among them, whose texts are read.
-const PAGE_VEILED: usize = 2000;
 /// A page ends once its facts take this much, so that one request can import them.
 const PAGE_FACT_BYTES: usize = 1 << 20;
 
 /// Where a listing goes on.
 ///
-/// An order that ends meanwhile is not missed, since the ends follow the standing orders. The deletes and veils come
-/// last, so they include those of every sweep that the listing says has ended.
+/// An order that ends meanwhile is not missed, since the ends follow the standing orders. The filings' facts come last, so
+/// they include those of every sweep that the listing says has ended.
 #[derive(Serialize, Deserialize)]
 enum Place {
     Standing {
         after: Option<OrderId>,
     },
-    /// The public rows that ended orders match. An importer must have them before it sweeps for those.
-    Cleared(Position),
     Ended {
         after: Option<OrderId>,
     },
-    /// It takes the indexes in turn. No page is read before the commits in `least`.
+    /// No page is read before the commits in `least`.
     Filings {
         least: Commits,
         index: Index,
         position: Position,
     },
 }
+
+/// The keyword index has the releases, so it comes last: pages that are imported in order then bring every delete first.
+const INDEXES: [Index; 3] = [Index::Dense, Index::Token, Index::Keyword];
 
 /// A page that is being filled.
 struct Page {
@@ -105,39 +101,23 @@ async fn fill(services: &Services, place: Place, page: &mut Page) -> Result<Opti
             let mut rest = orders.standing.iter().filter(|it| Some(it.order.id) > after);
             match rest.find(|&it| page.add([Fact::Standing(it.clone())])) {
                 Some(last) => Place::Standing { after: Some(last.order.id) },
-                None => Place::Cleared(Position::default()),
+                None => Place::Ended { after: None },
             }
-        }
-        Place::Cleared(position) => {
-            // The rows are read afterwards, so none that these orders' sweeps have sealed or passed over is taken for public.
-            let ended = orders().await?.ended;
-            let least = services.views.acknowledged().await?.keyword;
-            let filters =
-                Vec::from_iter(ended.iter().filter(|it| it.may_cover_replays()).map(|it| it.filter.clone()));
-            let (found, mut next) = services.find_matches(&filters, least, position).await?;
-            let mut filings = found.iter().map(|it| it.filing());
-            if let Some(last) = filings.find(|it| page.add(it.clearances(&ended).into_iter().map(Fact::Note)))
-            {
-                next = Position::next(Some(last.key), 0);
-            }
-            next.map_or(Place::Ended { after: None }, Place::Cleared)
         }
         Place::Ended { after } => {
             let orders = orders().await?;
             let mut rest = orders.ended.iter().filter(|it| Some(it.id) > after);
             match rest.find(|&it| page.add([Fact::Ended(it.clone())])) {
                 Some(last) => Place::Ended { after: Some(last.id) },
-                None => first_filings(services.views.acknowledged().await?, Index::Keyword),
+                None => first_filings(services.views.acknowledged().await?, INDEXES[0]),
             }
         }
         Place::Filings { least, index, position } => {
             match add_filings(services, least, index, position, page).await? {
                 Some(position) => Place::Filings { least, index, position },
                 None => {
-                    return Ok(Index::ALL
-                        .into_iter()
-                        .find(|next| *next > index)
-                        .map(|next| first_filings(least, next)));
+                    let next = INDEXES.into_iter().skip_while(|&it| it != index).nth(1);
+                    return Ok(next.map(|next| first_filings(least, next)));
                 }
             }
         }
@@ -156,36 +136,16 @@ async fn add_filings(
     wanted.session[index] = least[index].max(seen.newest[index].commit);
     let listed = services.views.pinned(&wanted, |pin| async move {
         let (partition, slots) = pin.partition_with(slot);
-        Ok((
-            slots,
-            pin.at[index],
-            pin.ask(partition, &Inventory { index, at: pin.at[index], after, limit: PAGE }).await?,
-        ))
+        Ok((slots, pin.ask(partition, &Inventory { index, at: pin.at[index], after, limit: PAGE }).await?))
     });
-    let (slots, at, filings) = listed.await?;
-    let veiled =
-        Vec::from_iter(filings.iter().filter(|it| !it.veils.is_empty()).map(|it| it.key).take(PAGE_VEILED));
-    let mut found =
-        if veiled.is_empty() { Vec::new() } else { services.find_named(&veiled, at).await?.1 }.into_iter();
+    let (slots, filings) = listed.await?;
     for filing in &filings {
         page.seals.extend(filing.delete().map(|delete| Seal::new(index, delete)));
-        if !filing.veils.is_empty() {
-            let found = found.next().expect("the page ends with the last that was looked up");
-            page.add(
-                filing.veils.iter().map(|veil| Fact::ExportedVeil(ExportedVeil::new(veil, &found.filing()))),
-            );
-        }
-        if page.add(doubts_of(filing)) || veiled.get(PAGE_VEILED - 1) == Some(&filing.key) {
+        // One page has all of a filing's facts, so that one commit can import them.
+        let doubts = filing.doubts.iter().cloned().map(Fact::Doubt);
+        if page.add(doubts.chain(filing.settled.iter().copied().map(Fact::FoundPublic))) {
             return Ok(Position::next(Some(filing.key), slots.end));
         }
     }
     Ok(Position::next(filings.get(PAGE as usize - 1).map(|last| last.key), slots.end))
-}
-
-/// An importer takes a finding only for a doubt and a text that it has itself, so one that is out of date does no harm.
-fn doubts_of(Stocked { doubts, settled, .. }: &Stocked) -> Vec<Fact> {
-    let settlements = settled.iter().filter(|it| it.public != Some(Digest::default()));
-    let settlements =
-        settlements.map(|&it| if it.public.is_some() { Fact::FoundPublic(it) } else { Fact::Note(it) });
-    doubts.iter().cloned().map(Fact::Doubt).chain(settlements).collect()
 }

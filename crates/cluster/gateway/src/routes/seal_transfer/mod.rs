@@ -2,16 +2,3 @@
 
 mod export;
 mod import;
-mod rows;
-
-use tidemark_core::Veil;
-use tidemark_seals::{ExportedFact, Fact};
-
-use crate::services::Services;
-
-impl Services {
-    /// A veil that is about to be saved, as the audit log has it.
-    pub(crate) fn exported(&self, veil: &Veil) -> ExportedFact {
-        ExportedFact::new(Fact::Veil(veil.clone()), Some(self.cluster))
-    }
-}

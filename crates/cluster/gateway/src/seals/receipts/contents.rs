@@ -52,7 +52,7 @@ impl Backlog {
 pub struct Contents<Hits, Figures = Stages> {
     pub request: Box<RawValue>,
     pub hits: Hits,
-    /// The stamp of each hit's keyword row, by which a veil tells a draft from its correction.
+    /// The stamp of each hit's keyword row, which tells that put from another of its revision.
     #[serde(default)]
     pub stamps: Vec<PutStamp>,
     /// Tells whether the receipt is from before a forced recovery.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
-use tidemark_core::{Commit, CommitStamp, DocKey, PerIndex, PutStamp, PutVersion, Revision, Timestamp, Veil};
-use tidemark_seals::{Citation, Orders, Row, unjudged};
+use tidemark_core::{Commit, CommitStamp, DocKey, PerIndex, PutStamp, Timestamp};
+use tidemark_seals::{LaterRules, Orders};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
 use tokio::time::timeout_at;
 
@@ -31,60 +31,53 @@ struct Case {
     orders: Orders,
     /// For each index, the time through which it has kept the commits of the receipt's history, if it may have lost any.
     kept_through: PerIndex<Option<Timestamp>>,
-    is_after_backup: bool,
-    origin: Origin,
+    /// No ancestor gave it.
+    is_own: bool,
+    /// For a receipt of 0.3.0 or earlier, which has no stamps: the highest that a cited row can have, if that is known.
+    highest_stamp: Option<PutStamp>,
 }
 
-/// Where a receipt lies in this cluster's history. Those of 0.3.0 and earlier have no stamps, so this must place their hits.
-#[derive(Clone, Copy)]
-struct Origin {
-    /// The receipt's keyword commit, as clients saw it.
-    commit: Commit,
-    /// What a restore has added to this cluster's numbers.
-    offset: u64,
-    is_inherited: bool,
-}
-
-impl Origin {
-    /// The highest stamp that this cluster can have for a cited row. None if a veil may cover the row, and nothing can tell.
-    fn stamp(self, cited: Revision, veils: &[Veil]) -> Option<PutStamp> {
-        match self.commit.0.checked_sub(self.offset).filter(|_| !self.is_inherited) {
-            // The rows of those releases are stamped by the log's own numbers.
-            Some(own) => Some(PutStamp::before(Commit(own))),
-            None if veils.iter().any(|veil| veil.version.revision == cited && !veil.spares_earlier) => None,
-            None => Some(PutStamp::before(self.commit.max(Commit(self.offset)))),
-        }
-    }
+/// What becomes of a hit.
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    Shown,
+    Withheld,
+    /// A later rule matches it, and that rule's sweep may have come too late to find the cited text. So it is shown only if
+    /// searches show that very text.
+    ShownIfCurrent,
 }
 
 impl Case {
-    /// `current` is the filing as a search would show it now.
-    fn shows(&self, place: usize, current: Option<&Fetched>) -> bool {
-        let hit = &self.hits[place];
-        let standing = &self.standings[place];
-        let key = DocKey::of(&hit.id);
-        let stage = &self.stages.keyword;
-        let unstated = || self.origin.stamp(hit.revisions.keyword, &standing.veils);
-        let Some(stamp) = self.stamps.get(place).copied().or_else(unstated) else { return false };
-        let cited = Row {
-            key,
-            version: PutVersion { revision: hit.revisions.keyword, stamp },
-            fields: hit.fields.json(),
-        };
-        let citation = Citation {
-            at: CommitStamp { commit: stage.commit, time: stage.commit_time, ..CommitStamp::default() },
-            shown: current.map(|it| Row {
-                key,
-                version: PutVersion { revision: it.revisions.keyword, stamp: it.stamp },
-                fields: &it.fields,
-            }),
-        };
-        self.is_surely_undeleted(place)
-            && !unjudged::withholds_hit(&standing.settled, &cited)
-            && !self.orders.withholds(&cited, citation)
+    fn judge(&self, place: usize) -> Outcome {
+        if !self.is_surely_undeleted(place) {
+            return Outcome::Withheld;
+        }
+        let (hit, stage) = (&self.hits[place], &self.stages.keyword);
+        let at = CommitStamp { commit: stage.commit, time: stage.commit_time, ..CommitStamp::default() };
+        match self.orders.later_rules(hit.fields.json(), hit.revisions.keyword, at) {
+            LaterRules::None => Outcome::Shown,
+            LaterRules::Swept => Outcome::ShownIfCurrent,
+            LaterRules::Unswept => Outcome::Withheld,
+        }
     }
 
-    /// False if any of a hit's three revisions is deleted or under a doubt, or might be deleted by a delete that a restore
+    /// Another put of the cited revision may be its redaction, or a draft that a restore brought back.
+    fn cites(&self, place: usize, current: &Fetched) -> bool {
+        let hit = &self.hits[place];
+        let is_that_put = match self.stamps.get(place) {
+            // A text that is sent again gets a new stamp. Another history may have had another text between the two.
+            Some(stamp) if self.is_own && self.kept_through.keyword.is_none() => {
+                (current.first_stamp..=current.stamp).contains(stamp)
+            }
+            Some(stamp) => [current.first_stamp, current.stamp].contains(stamp),
+            None => Some(current.first_stamp) <= self.highest_stamp,
+        };
+        is_that_put
+            && current.revisions.keyword == hit.revisions.keyword
+            && current.fields == hit.fields.json()
+    }
+
+    /// False if any of a hit's three revisions is deleted or withheld, or might be deleted by a delete that a restore
     /// or a forced recovery lost.
     fn is_surely_undeleted(&self, place: usize) -> bool {
         let standing = &self.standings[place];
@@ -121,74 +114,41 @@ impl Gateway {
         });
         let (standings, orders) = try_join(standings, services.seal_orders(wanted.deadline)).await?;
         let kept_through = PerIndex::from_fn(|index| key.losses.kept_through(index, era));
-        let is_after_backup =
-            key.losses.backup().is_some_and(|backup| backup.keyword < stages.keyword.commit_time);
-        let origin = Origin {
-            commit: stages.keyword.commit,
-            offset: views.numbering().offsets.keyword,
-            is_inherited: key.losses.backup().is_some(),
-        };
+        // The rows of those releases are stamped by the log's own numbers, which say nothing of an ancestor's rows.
+        let is_own = key.losses.backup().is_none();
+        let own_commit = stages.keyword.commit.0.checked_sub(views.numbering().offsets.keyword);
+        let highest_stamp = own_commit.filter(|_| is_own).map(|own| PutStamp::before(Commit(own)));
         let case =
-            Arc::new(Case { hits, stamps, standings, stages, orders, kept_through, is_after_backup, origin });
+            Arc::new(Case { hits, stamps, standings, stages, orders, kept_through, is_own, highest_stamp });
 
         let judged = case.clone();
-        let judge = move || {
-            (stated(request), Vec::from_iter((0..judged.hits.len()).map(|place| judged.shows(place, None))))
-        };
-        let (request, mut is_shown) = off_thread(self.env(), wanted.deadline, judge).await?;
+        let judge =
+            move || (stated(request), Vec::from_iter((0..judged.hits.len()).map(|it| judged.judge(it))));
+        let (request, mut outcomes) = off_thread(self.env(), wanted.deadline, judge).await?;
 
-        // An ended order also matches filings that came after it. What searches show now may clear those.
-        let in_doubt = Vec::from_iter(
-            (0..keys.len()).filter(|&place| !is_shown[place] && case.is_surely_undeleted(place)),
-        );
-        if !in_doubt.is_empty() && !case.orders.ended.is_empty() {
-            let keys = &Vec::from_iter(in_doubt.iter().map(|&place| keys[place]));
+        // This view is later than the orders, so it has all that their sweeps have withheld.
+        let unsure =
+            Vec::from_iter((0..keys.len()).filter(|&place| outcomes[place] == Outcome::ShownIfCurrent));
+        if !unsure.is_empty() {
+            let keys = &Vec::from_iter(unsure.iter().map(|&place| keys[place]));
             let current = views.pinned(&wanted, |pin| async move {
                 let view = pin.view().await?;
                 pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None }).await
             });
-            let current = current.await?;
-            let judged = case.clone();
-            let judge_again = move || {
-                for (place, current) in in_doubt.into_iter().zip(current) {
-                    is_shown[place] = judged.shows(place, current.as_ref());
+            for (place, current) in unsure.into_iter().zip(current.await?) {
+                if current.is_some_and(|current| case.cites(place, &current)) {
+                    outcomes[place] = Outcome::Shown;
                 }
-                is_shown
-            };
-            is_shown = off_thread(self.env(), wanted.deadline, judge_again).await?;
+            }
         }
 
         let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
-        for ((rank, hit), is_shown) in (1..).zip(&case.hits).zip(is_shown) {
-            match is_shown {
-                true => opened.hits.push(hit.clone()),
-                false => opened.withheld.push(rank),
+        for ((rank, hit), outcome) in (1..).zip(&case.hits).zip(outcomes) {
+            match outcome {
+                Outcome::Shown => opened.hits.push(hit.clone()),
+                Outcome::Withheld | Outcome::ShownIfCurrent => opened.withheld.push(rank),
             }
         }
         Ok(opened)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidemark_core::{Condition, Filter, MatchedValues, Scalar};
-
-    use super::*;
-
-    #[test]
-    fn an_unstamped_hit_passes_a_veil_only_if_it_surely_came_after_the_veiled_put() {
-        const OFFSET: u64 = 1 << 50;
-        let filter = Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Integer(7)]))]);
-        let version = |stamp| PutVersion { revision: Revision(1), stamp };
-        let is_shown = |commit, is_inherited, veiled| {
-            let veils =
-                [Veil::new(DocKey::of("a"), version(veiled), MatchedValues::of(&filter, r#"{"docket": 7}"#))];
-            let stamp =
-                Origin { commit: Commit(commit), offset: OFFSET, is_inherited }.stamp(Revision(1), &veils);
-            stamp.is_some_and(|stamp| !veils[0].covers(version(stamp), || "{}"))
-        };
-        let born_in_20 = PutStamp::before(Commit(20));
-        assert_eq!([19, 21].map(|commit| is_shown(OFFSET + commit, false, born_in_20)), [false, true]);
-        assert_eq!([PutStamp::ZERO, born_in_20].map(|veiled| is_shown(21, true, veiled)), [false, false]);
     }
 }

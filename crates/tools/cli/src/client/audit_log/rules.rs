@@ -1,15 +1,12 @@
 //! What the logs say of rules by their public ids, apart from the facts that an import takes.
 //!
-//! Up to 0.3.0 these were a rule's only events. They also give the filter of a rule whose lift has no known outcome.
+//! Up to 0.3.0 these were a rule's only events.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
-use tidemark_client::api::{ErrorCode, SealRule, SearchFilter};
+use tidemark_client::api::{ErrorCode, SearchFilter};
 use tidemark_gateway::audit::NOT_SAVED;
-use tidemark_seals::RuleId;
-
-use crate::client::seals::json;
+use tidemark_seals::{Extent, RuleId, SealOrder};
 
 pub const ADD_RULE: &str = "add seal rule";
 pub const LIFT_RULE: &str = "lift seal rule";
@@ -24,7 +21,7 @@ struct History {
     lifts: i64,
     /// The logs have the rule's order as a fact, which says more than these counts.
     has_order: bool,
-    has_unknown_lift: bool,
+    has_unsure_end: bool,
 }
 
 impl History {
@@ -61,40 +58,23 @@ impl LoggedRules {
         }
     }
 
-    pub(super) fn note_order(&mut self, rule: RuleId) {
-        self.0.entry(rule).or_default().has_order = true;
+    pub(super) fn note_order(&mut self, order: &SealOrder) {
+        self.0.entry(order.rule()).or_default().has_order |= order.extent == Extent::Forever;
     }
 
-    /// Notes an order's end that has no known outcome. Returns whether it came from a lift, and not from an import.
-    pub(super) fn note_unknown_end(&mut self, rule: RuleId) -> bool {
-        let history = self.0.entry(rule).or_default();
-        history.has_unknown_lift = history.was_lift_tried;
-        history.has_unknown_lift
+    pub(super) fn note_unsure_lift(&mut self, rule: RuleId) {
+        self.0.entry(rule).or_default().has_unsure_end = true;
     }
 
-    pub(super) fn has_unknown_lift(&self, rule: RuleId) -> bool {
-        self.0.get(&rule).is_some_and(|it| it.has_unknown_lift)
+    /// Whether the rule is imported although it may have been lifted.
+    pub(super) fn is_lift_unsure(&self, rule: RuleId) -> bool {
+        self.0
+            .get(&rule)
+            .is_some_and(|it| it.was_lift_tried && (it.has_unsure_end || it.may_stand_without_order()))
     }
 
-    /// The rules of earlier releases that nobody tried to lift.
+    /// The rules of earlier releases that are not known to be lifted.
     pub(super) fn of_earlier_releases(&self) -> Vec<SearchFilter> {
-        let standing = self.0.values().filter(|it| it.may_stand_without_order() && !it.was_lift_tried);
-        standing.filter_map(|it| it.filter.clone()).collect()
-    }
-
-    /// Fails if the cluster lacks a rule that may still have stood.
-    pub fn check(mut self, in_force: &[SealRule]) -> Result<()> {
-        for id in in_force.iter().filter_map(|rule| rule.id.parse().ok()) {
-            self.0.remove(&id);
-        }
-        self.0.retain(|_, it| it.has_unknown_lift || (it.may_stand_without_order() && it.was_lift_tried));
-        let filters = Vec::from_iter(self.0.values().filter_map(|it| it.filter.as_ref().map(json)));
-        ensure!(
-            filters.is_empty(),
-            "all else was imported, but the logs don't say whether these rules were lifted, and they are NOT in force \
-             here. For each that should stand, run `tidemark seal --filter FILTER --forever`:\n{}",
-            filters.join("\n")
-        );
-        Ok(())
+        self.0.values().filter(|it| it.may_stand_without_order()).filter_map(|it| it.filter.clone()).collect()
     }
 }

@@ -20,13 +20,6 @@ pub async fn send_watermark(gateway: &Gateway, index: &str, writer: &str) {
     gateway.try_write(index, json!({"ops": [], "writer": writer, "complete_through": now})).await.unwrap();
 }
 
-/// A cluster that is restored from it waits for a watermark of the keyword writer "fleet", and not for an admin.
-pub async fn back_up_with_a_fleet(place: &Place, source: &Cluster) {
-    send_watermark(source, "keyword", "fleet").await;
-    place.run("backup create", Some(source)).await.unwrap();
-    source.delete("/v1/indexes/keyword/writers/fleet").await.unwrap();
-}
-
 #[tokio::test]
 async fn a_backups_age_counts_until_its_writers_are_back_or_an_admin_accepts_it() {
     let (source, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());

@@ -10,6 +10,7 @@ use tokio::process::Child;
 use super::{bucket::Bucket, corrections, replays::force_recovery, settled};
 use crate::{
     analyst::Desk,
+    backup::deciding::{import_old_seal, release},
     harness::*,
     seals::{in_docket, shown},
 };
@@ -83,7 +84,7 @@ impl Move {
         Desk::new().run(&self.source, &format!("seal --where docket=second {extent}")).await.unwrap();
     }
 
-    /// Makes a rule on the old cluster and lifts it, which leaves a past seal.
+    /// Makes a rule on the old cluster and lifts it, which still binds the backup.
     async fn seal_and_lift(&self, docket: &str) {
         let desk = Desk::new();
         let sealed = desk.json(&self.source, &format!("seal --where docket={docket} --forever")).await;
@@ -122,6 +123,7 @@ async fn a_rule_that_the_old_cluster_takes_meanwhile_seals_the_restored_revision
     assert_eq!(shown(&job.target).await, names([1, 2]));
     assert_eq!(desk.json(&job.target, "seals rules").await["rules"][0]["swept"], true);
     job.target.load(&[in_docket(0, 2, "open")]).await;
+    release(&job.target, &[0]).await;
     assert_eq!(shown(&job.target).await, names(0..3));
 }
 
@@ -180,7 +182,7 @@ async fn a_rule_that_is_lifted_between_two_runs_of_a_restore_is_lifted_in_the_ne
 }
 
 #[tokio::test]
-async fn a_seal_that_the_old_cluster_takes_meanwhile_hides_no_correction() {
+async fn a_seal_that_the_old_cluster_takes_meanwhile_destroys_no_correction() {
     for extent in ["--forever", "--through 1"] {
         let job = Move::of(&corrections::in_old_docket()).await;
         corrections::correct_and_expire(&job.source).await;
@@ -192,7 +194,7 @@ async fn a_seal_that_the_old_cluster_takes_meanwhile_hides_no_correction() {
         let in_docket = json!({"filter": {"docket": "old"}, "session": settled(&job.target).await});
         assert_eq!(ids(&job.target.search(in_docket).await), names([]));
         corrections::correct(&job.target).await;
-        assert_eq!(shown(&job.target).await, names(0..3), "{extent}");
+        corrections::assert_only_new_revisions_return(&job.target, extent).await;
     }
 }
 
@@ -206,9 +208,9 @@ async fn a_correction_meets_no_rule_that_was_lifted_meanwhile() {
     desk.run(&job.source, "seal --where docket=old --forever").await.unwrap();
     job.finish(restore).await;
     assert_eq!(shown(&job.target).await, names(1..3));
-    job.target.load_into(&["keyword"], &[in_docket(0, 2, "later")]).await;
-    crate::refills::settle_as_public(&job.target, &[0]).await;
-    assert_eq!(shown(&job.target).await, names(0..3));
+    job.target.load(&[in_docket(0, 2, "later"), in_docket(3, 1, "later")]).await;
+    release(&job.target, &[0]).await;
+    assert_eq!(shown(&job.target).await, names(0..4));
 }
 
 fn reworded(revision: u64, docket: &str) -> [Filing; 1] {
@@ -216,7 +218,7 @@ fn reworded(revision: u64, docket: &str) -> [Filing; 1] {
 }
 
 #[tokio::test]
-async fn a_writers_correction_that_a_past_seal_matches_is_not_replaced() {
+async fn a_writers_correction_that_a_lifted_rule_matches_is_not_replaced() {
     let case = async |(revision, is_killed)| {
         let job = Move::prepare().await;
         let mut restore = job.restore_until("dense/0/puts-000000").await;
@@ -230,7 +232,6 @@ async fn a_writers_correction_that_a_past_seal_matches_is_not_replaced() {
             restore = job.restore();
         }
         job.finish(restore).await;
-        crate::refills::settle_as_public(&job.target, &[0]).await;
         assert_eq!(job.first_filing().await, ["immunity reworded", "old"]);
     };
     tokio::join!(case((2, false)), case((2, true)), case((1, true)));
@@ -277,10 +278,10 @@ async fn an_import_after_the_restore_seals_no_revision_that_it_took_back() {
     desk.run(&job.target, "seals import seals.jsonl").await.unwrap();
     desk.run(&job.target, "seal --where docket=old --forever").await.unwrap();
     corrections::correct(&job.target).await;
-    assert_eq!(shown(&job.target).await, names(0..3));
+    corrections::assert_only_new_revisions_return(&job.target, "--forever").await;
 
-    job.target.load(&[in_docket(0, 2, "moved")]).await;
-    let sealed = desk.json(&job.target, "seal --where docket=open --through 1").await;
+    job.target.load(&[in_docket(0, 3, "moved")]).await;
+    let sealed = desk.json(&job.target, "seal --where docket=open --through 2").await;
     assert!(
         sealed["documents"].as_array().unwrap().iter().any(|it| it["id"] == names([0])[0]),
         "the restore's last commit can be read, so what was replaced since is covered: {sealed}"
@@ -298,13 +299,14 @@ async fn a_cluster_takes_no_hold_until_its_restore_ends() {
 }
 
 #[tokio::test]
-async fn a_rule_that_the_old_cluster_takes_meanwhile_spares_what_writers_have_replaced_in_the_new_one() {
+async fn a_rule_that_the_old_cluster_takes_meanwhile_destroys_nothing_that_writers_have_put_in_the_new_one() {
     let job = Move::prepare().await;
     let restore = job.restore_until("dense/0/puts-000000").await;
     job.target.load(&[in_docket(3, 1, "later")]).await;
-    job.target.load_into(&["keyword"], &[in_docket(3, 2, "open")]).await;
+    job.target.load(&[in_docket(3, 2, "later")]).await;
     Desk::new().run(&job.source, "seal --where docket=later --forever").await.unwrap();
     job.finish(restore).await;
+    release(&job.target, &[3]).await;
     assert_eq!(shown(&job.target).await, names(0..4));
 }
 
@@ -342,8 +344,28 @@ async fn a_second_run_shows_nothing_that_was_sealed_since_the_first() {
         job.finish(restore).await;
         assert_eq!(job.first_filing().await, [Value::Null, Value::Null]);
         assert_eq!(shown(&job.target).await, names(1..3));
-        job.target.load_into(&["keyword"], &[in_docket(0, 3, "open")]).await;
+        job.target.load(&[in_docket(0, 3, "open")]).await;
+        release(&job.target, &[0]).await;
         assert_eq!(shown(&job.target).await, names(0..3));
     };
     tokio::join!(case(("--through 2", false)), case(("--through 2", true)), case(("--forever", true)));
+}
+
+#[tokio::test]
+async fn an_old_seal_or_a_lifted_rule_from_meanwhile_binds_the_rows_that_were_there_before_it() {
+    let case = async |is_old_seal| {
+        let job = Move::prepare().await;
+        job.refile(2, "open").await;
+        let restore = job.restore_until("dense/0/puts-000000").await;
+        job.commit_with_old_docket().await;
+        job.target.load(&[in_docket(3, 1, "old")]).await;
+        match is_old_seal {
+            true => import_old_seal(&job.source, "old").await,
+            false => job.seal_and_lift("old").await,
+        }
+        job.finish(restore).await;
+        // A lifted rule concerns only the backup's rows.
+        assert_eq!(shown(&job.target).await, names(if is_old_seal { 1..3 } else { 1..4 }));
+    };
+    tokio::join!(case(true), case(false));
 }

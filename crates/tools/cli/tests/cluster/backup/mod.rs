@@ -5,10 +5,10 @@ mod bucket;
 mod closed_output;
 mod cold_tombstones;
 mod corrections;
-mod doubts;
+#[path = "../deciding.rs"]
+pub mod deciding;
 mod histories;
 mod imports;
-mod late_writers;
 mod meanwhile;
 mod old_disks;
 mod outages;
@@ -23,7 +23,7 @@ mod splits;
 mod token_bits;
 mod two_clusters;
 mod two_restores;
-mod veils;
+mod withheld;
 
 use std::{
     cell::{Cell, RefCell},

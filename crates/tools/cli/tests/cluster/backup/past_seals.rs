@@ -1,4 +1,4 @@
-//! A seal by filter that has left no rule binds another cluster as it does its own.
+//! A rule binds the backups from before it, even once it is lifted.
 
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
@@ -6,6 +6,7 @@ use tidemark_wire::map::Settings;
 use super::{Place, settled};
 use crate::{
     analyst::{Desk, assert_says},
+    backup::deciding::{release, settle},
     harness::*,
     seal_meanwhile::run_held_up,
     seals::{in_docket, shown},
@@ -43,13 +44,14 @@ async fn a_restore_seals_the_revisions_that_had_expired_before_their_seal() {
     move_out(&source, &[0, 2]).await;
     desk.run(&source, "seal --where docket=through --through 1").await.unwrap();
     seal_and_lift(&desk, &source, "lifted").await;
-    // This alone seals nothing.
+    // This withholds nothing that searches show here, but binds the backup.
     let withhold = json!({"filter": {"docket": "withheld"}, "through": 1});
     source.post("/v1/receipts/withhold", withhold).await.unwrap();
 
     let target = restore(&place, &source).await;
-    assert_eq!(shown(&target).await, names([3, 4]));
+    assert_eq!(shown(&target).await, names([3]));
     move_out(&target, &[0, 2]).await;
+    release(&target, &[2, 4]).await;
     assert_eq!(shown(&target).await, shown(&source).await);
 }
 
@@ -65,7 +67,7 @@ async fn a_seal_binds_backups_though_filings_of_its_docket_keep_arriving() {
     let seal = "seal --where docket=busy --through 1";
     run_held_up(&source, seal, "POST /v1/seal-orders", async || arrive(3).await).await;
     arrive(4).await;
-    assert_eq!(shown(&source).await, names([0, 2, 4]));
+    assert_eq!(shown(&source).await, names([0, 2]));
     let target = restore(&place, &source).await;
     assert_eq!(shown(&target).await, names([2]));
 }
@@ -78,7 +80,7 @@ async fn an_imported_seal_binds_the_backups_revisions_that_have_been_replaced_si
     let dockets = ["through", "lifted", "through", "through", "through"];
     source.load(&[0, 1, 2, 3, 4].map(|rank| in_docket(rank, 1, dockets[rank]))).await;
     place.run("backup create", Some(&source)).await.unwrap();
-    // The last filing is only delivered again. The first cluster never had it, so it is public.
+    // The last filing is only delivered again.
     let edits = [in_docket(2, 2, "open"), in_docket(3, 1, "open"), in_docket(4, 1, "through")];
     source.load_into(&["keyword"], &edits).await;
     move_out(&source, &[0, 1]).await;
@@ -86,23 +88,24 @@ async fn an_imported_seal_binds_the_backups_revisions_that_have_been_replaced_si
     desk.run(&first, "seal --where docket=through --through 1").await.unwrap();
     seal_and_lift(&desk, &first, "lifted").await;
     desk.run(&first, "seals export seals.jsonl").await.unwrap();
-    assert!(desk.run(&source, "seals import seals.jsonl").await.unwrap_err().contains(&name(4)));
-    crate::refills::settle_as_public(&source, &[4]).await;
+    desk.run(&source, "seals import seals.jsonl").await.unwrap();
+    release(&source, &[4]).await;
 
     let target = restore(&place, &source).await;
     assert_eq!(shown(&target).await, names([4]));
     target.load_into(&["keyword"], &edits).await;
-    move_out(&target, &[0, 1]).await;
+    assert_eq!(shown(&target).await, names([4]));
+    move_out(&target, &[0, 1, 2, 3]).await;
+    release(&target, &[1]).await;
     assert_eq!(shown(&target).await, names(0..5));
 }
 
 #[tokio::test]
-async fn an_unfinished_seal_binds_a_backup_that_followed_an_earlier_seal_of_its_filter() {
+async fn a_recorded_seal_binds_a_backup_that_followed_an_earlier_seal_of_its_filter() {
     let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
     let place = Place::folder(folder.path());
-    source.load(&[in_docket(2, 1, "twice")]).await;
-    Desk::new().run(&source, "seal --where docket=twice --through 1").await.unwrap();
-    source.load(&[in_docket(0, 1, "twice"), in_docket(1, 1, "twice")]).await;
+    seal_and_lift(&Desk::new(), &source, "twice").await;
+    source.load(&[in_docket(0, 1, "twice"), in_docket(1, 1, "open")]).await;
     place.run("backup create", Some(&source)).await.unwrap();
     move_out(&source, &[0]).await;
     source.post("/v1/receipts/withhold", json!({"filter": {"docket": "twice"}, "through": 1})).await.unwrap();
@@ -122,10 +125,11 @@ async fn an_imported_seal_binds_a_backup_that_followed_an_earlier_seal_of_its_fi
     move_out(&source, &[0]).await;
     seal_and_lift(&desk, &first, "twice").await;
     desk.run(&first, "seals export seals.jsonl").await.unwrap();
-    assert!(desk.run(&source, "seals import seals.jsonl").await.unwrap_err().contains(&name(1)));
-    crate::refills::settle_as_public(&source, &[1]).await;
+    desk.run(&source, "seals import seals.jsonl").await.unwrap();
 
     let target = restore(&place, &source).await;
+    assert_eq!(shown(&target).await, names([]));
+    release(&target, &[1]).await;
     assert_eq!(shown(&target).await, names([1]));
 }
 
@@ -150,7 +154,7 @@ async fn an_export_carries_what_receipts_withhold() {
 }
 
 #[tokio::test]
-async fn a_restore_does_not_seal_a_filing_that_was_corrected_under_the_same_revision() {
+async fn a_restore_only_withholds_a_filing_that_was_corrected_under_the_same_revision() {
     let (source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let folder = tempfile::tempdir().unwrap();
     let place = Place::folder(folder.path());
@@ -165,6 +169,8 @@ async fn a_restore_does_not_seal_a_filing_that_was_corrected_under_the_same_revi
     let target = restore(&place, &source).await;
     assert_eq!(shown(&target).await, names([]));
     target.load(&corrections).await;
+    assert_eq!(shown(&target).await, names([]), "the drafts' vectors may still be there");
+    settle(&target, &[0, 1], "--public --whole").await.unwrap();
     assert_eq!(shown(&target).await, names([0, 1]));
 }
 
@@ -214,17 +220,15 @@ async fn lose_a_lift(source: &mut Cluster, desk: &Desk, place: &Place) -> String
 }
 
 #[tokio::test]
-async fn a_rule_that_a_forced_recovery_revives_reaches_the_backup_only_once_it_is_confirmed() {
+async fn a_rule_that_a_forced_recovery_revives_stands_in_the_backup_too() {
     let (mut source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let folder = tempfile::tempdir().unwrap();
     let place = Place::folder(folder.path());
     lose_a_lift(&mut source, &desk, &place).await;
     let target = restore(&place, &source).await;
     crate::closure::open(&target).await;
+    release(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
-
-    desk.run(&source, "seals confirm").await.unwrap();
-    place.run("backup follow --once", Some(&source)).await.unwrap();
     assert_says(&place.run("backup verify", None).await.unwrap(), &["1 seal rule"]);
 }
 
@@ -241,17 +245,6 @@ async fn a_lift_that_is_repeated_after_a_forced_recovery_leaves_the_filings_that
 }
 
 #[tokio::test]
-async fn the_audit_log_names_no_delete_by_a_rule_that_was_lifted() {
-    let cluster = Cluster::start_with(SMALL, |_| {}).await;
-    seal_and_lift(&Desk::new(), &cluster, "reopened").await;
-    cluster.load(&[in_docket(0, 1, "reopened")]).await;
-    cluster.write("keyword", deletes([1], 1)).await;
-    let names_delete = |rank| crate::seals::audit_log(&cluster).contains(&format!("{:?}@", name(rank)));
-    eventually("the last delete is logged", async || names_delete(1).then_some(())).await;
-    assert!(!names_delete(0));
-}
-
-#[tokio::test]
 async fn a_seal_by_filter_that_is_repeated_from_the_audit_log_binds_backups() {
     let (mut source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let folder = tempfile::tempdir().unwrap();
@@ -261,7 +254,7 @@ async fn a_seal_by_filter_that_is_repeated_from_the_audit_log_binds_backups() {
     move_out(&source, &[0]).await;
     strand_a_log(&mut source).await;
     desk.run(&source, "seal --where docket=through --through 1").await.unwrap();
-    // This alone seals nothing.
+    // This withholds nothing that searches show here, but binds the backup.
     source
         .post("/v1/receipts/withhold", json!({"filter": {"docket": "withheld"}, "through": 1}))
         .await
@@ -269,9 +262,10 @@ async fn a_seal_by_filter_that_is_repeated_from_the_audit_log_binds_backups() {
     recover_from_the_stranded_log(&mut source).await;
 
     std::fs::write(desk.path().join("log"), crate::seals::audit_log(&source)).unwrap();
-    desk.run(&source, "seals import --audit-log log").await.unwrap();
+    desk.run(&source, "seals import --logs-are-whole --audit-log log").await.unwrap();
     crate::closure::open(&source).await;
     let target = restore(&place, &source).await;
+    release(&target, &[2]).await;
     assert_eq!(shown(&target).await, names([2]));
 }
 
@@ -289,11 +283,7 @@ async fn a_rule_that_was_made_again_stays_in_the_backup_when_a_recovery_revives_
     recover_from_the_stranded_log(&mut source).await;
 
     let target = restore(&place, &source).await;
-    assert_eq!(
-        desk.json(&target, "seals rules").await["rules"],
-        json!([with(second, json!({"imported": true}))])
-    );
-    desk.run(&source, "seals confirm").await.unwrap();
-    place.run("backup follow --once", Some(&source)).await.unwrap();
+    let rules = desk.json(&target, "seals rules").await["rules"].take();
+    assert_eq!((&rules[0]["filter"], &rules[1]), (&second["filter"], &Value::Null));
     assert_says(&place.run("backup verify", None).await.unwrap(), &["1 seal rule"]);
 }

@@ -11,7 +11,7 @@ use super::{
     settled,
     two_clusters::{SMALL, restore},
 };
-use crate::{analyst::Desk, harness::*, seals::in_docket};
+use crate::{analyst::Desk, backup::deciding::release, harness::*, seals::in_docket};
 
 async fn cite(cluster: &Cluster, search: Value) -> Value {
     cluster.search(with(search, json!({"receipt": true, "session": settled(cluster).await}))).await
@@ -33,9 +33,10 @@ async fn a_seal_by_filter_withholds_a_cited_revision_that_had_expired() {
     let place = Place::folder(folder.path());
     place.run("backup create", Some(&source)).await.unwrap();
 
-    desk.run(&source, "seal --where docket=quixotic --through 1").await.unwrap();
-    let rule = desk.json(&source, "seal --where docket=ruled --forever").await["rule"]["id"].take();
-    desk.run(&source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    for seal in ["docket=quixotic --through 1", "docket=ruled --forever"] {
+        let rule = desk.json(&source, &format!("seal --where {seal}")).await["rule"]["id"].take();
+        desk.run(&source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    }
     source.load(&[in_docket(5, 1, "quixotic"), in_docket(6, 1, "ruled")]).await;
     let after = cite(&source, json!({})).await;
 
@@ -107,7 +108,6 @@ async fn an_audited_seal_has_the_commit_that_clients_see_and_binds_no_later_rece
     assert!(matches!(&fact, Fact::Ended(order) if order.binds_before.0 > before), "{fact:?}");
 
     source.post("/v1/seals", json!({"seals": [], "past_seals": [text]})).await.unwrap();
-    crate::analyst::Desk::new().run(&source, "seals caught-up").await.unwrap();
     while source.post("/v1/seal-orders/sweep", json!({})).await.unwrap()["unswept"] != 0 {}
     let later = cite_and_move_out(&source, 0, "a").await;
     assert_eq!(ids(&open(&source, &later).await), names([0]));
@@ -172,4 +172,25 @@ async fn what_is_new_since_a_search_of_the_old_cluster_is_every_match_and_the_ch
     target.load(&ranked([2])).await;
     let next = cite(&target, json!({"since": first["session"]})).await;
     assert_eq!((ids(&next), next.get("warnings")), (names([2]), None));
+}
+
+#[tokio::test]
+async fn a_later_rules_match_returns_to_a_receipt_only_while_searches_show_that_very_text() {
+    let (cluster, desk) =
+        (Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await, Desk::new());
+    let drafts = [0, 1, 2].map(|rank| in_docket(rank, 1, "sealed"));
+    cluster.load(&drafts).await;
+    let before = cite(&cluster, json!({})).await;
+    // The first is redacted under its revision, so early that the rule finds only the redaction.
+    cluster.load(&[Filing { text: "immunity, redacted".into(), ..in_docket(0, 1, "sealed") }]).await;
+    cluster.outlive(&commits(&cite(&cluster, json!({})).await)).await;
+    desk.run(&cluster, "seal --where docket=sealed --forever").await.unwrap();
+    release(&cluster, &[0, 1, 2]).await;
+    assert_eq!(ids(&open(&cluster, &before).await), names([1, 2]));
+
+    let after = cite(&cluster, json!({})).await;
+    cluster.load(&[drafts[1].clone(), in_docket(2, 2, "open")]).await;
+    settled(&cluster).await;
+    assert_eq!(ids(&open(&cluster, &before).await), names([1]));
+    assert_eq!(ids(&open(&cluster, &after).await), names(0..3));
 }

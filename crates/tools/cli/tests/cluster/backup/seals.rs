@@ -10,6 +10,7 @@ use super::{
 };
 use crate::{
     analyst::{Desk, assert_says},
+    backup::deciding::release,
     harness::*,
     seals::{in_docket, shown},
 };
@@ -50,8 +51,7 @@ async fn backups_and_followers_carry_the_rules() {
     assert_eq!(desk.json(&source, "seal --where docket=after --forever").await["documents"], json!([]));
     desk.run(&source, &format!("seals lift {}", lifted.as_str().unwrap())).await.unwrap();
     place.run("backup follow --once", Some(&source)).await.unwrap();
-    let mut rules = desk.json(&source, "seals rules").await;
-    rules["rules"].as_array_mut().unwrap().iter_mut().for_each(|rule| rule["imported"] = json!(true));
+    let rules = desk.json(&source, "seals rules").await;
     drop(source);
 
     let target = Cluster::start().await;
@@ -60,7 +60,7 @@ async fn backups_and_followers_carry_the_rules() {
     assert_eq!(desk.json(&target, "seals rules").await, rules);
     let later = [(1, "open"), (3, "before"), (4, "after"), (5, "lifted")];
     target.load(&later.map(|(rank, docket)| in_docket(rank, 2, docket))).await;
-    crate::refills::settle_as_public(&target, &[5]).await;
+    release(&target, &[1]).await;
     assert_eq!(shown(&target).await, names([1, 2, 5]));
 }
 
@@ -147,7 +147,7 @@ async fn writers_that_deliver_again_do_not_make_a_rule_seal_a_filing_which_had_l
     target.load(&history[..1]).await;
     assert_eq!(shown(&target).await, names([]));
     target.load(&history[1..]).await;
-    crate::refills::settle_as_public(&target, &[0]).await;
+    release(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
 
     desk.run(&target, "staleness accept-backup").await.unwrap();
@@ -205,7 +205,7 @@ async fn a_rule_that_is_made_again_after_a_restore_leaves_the_revisions_that_hav
     desk.run(&target, "seal --where docket=sealed --forever").await.unwrap();
     assert_eq!(shown(&target).await, names([]));
     target.load(&[in_docket(0, 2, "open")]).await;
-    crate::refills::settle_as_public(&target, &[0]).await;
+    release(&target, &[0]).await;
     assert_eq!(shown(&target).await, names([0]));
 }
 

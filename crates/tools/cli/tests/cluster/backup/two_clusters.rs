@@ -4,17 +4,11 @@ use serde_json::json;
 use tidemark_core::Commits;
 use tidemark_wire::map::Settings;
 
-use super::{
-    Place,
-    age::send_watermark,
-    corrections::{correct_and_expire, in_old_docket, restore_a_cited_filing},
-    past_seals::move_out,
-    replays::{cluster_with_imported_rule, force_recovery},
-};
+use super::{Place, age::send_watermark, past_seals::move_out, replays::force_recovery};
 use crate::{
-    analyst::{Desk, assert_says},
+    analyst::Desk,
+    backup::deciding::{lift, make_rule, release, withheld},
     harness::*,
-    refills::settle_as_public,
     seals::{in_docket, shown},
 };
 
@@ -38,31 +32,14 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
     desk.run(&source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
     target.load(&[in_docket(0, 1, "reopened")]).await;
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    assert_says(&desk.run(&target, "seals import seals.jsonl").await.unwrap_err(), &[&name(0)]);
-    settle_as_public(&target, &[0]).await;
-    desk.run(&target, "seals caught-up").await.unwrap();
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    release(&target, &[0]).await;
     target.load(&[in_docket(1, 1, "reopened")]).await;
     assert_eq!(shown(&target).await, names([0, 1]), "the lifted rule has sealed a filing in the new cluster");
 }
 
 #[tokio::test]
-async fn a_hold_from_before_an_import_is_bound_by_it() {
-    let (source, target) =
-        tokio::join!(Cluster::start_with(BRIEF, |_| {}), Cluster::start_with(SMALL, |_| {}));
-    let (desk, first) = (Desk::new(), [in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]);
-    source.load(&first).await;
-    let hold = json!({"ttl_seconds": 600, "session": target.load(&first).await});
-    let held = json!({"at": target.post("/v1/holds", hold).await.unwrap()["at"]});
-    move_out(&source, &[0]).await;
-    target.load(&[in_docket(0, 2, "open")]).await;
-    desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
-    desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
-    assert_eq!(ids(&target.search(held).await), names([]));
-}
-
-#[tokio::test]
-async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_past_seal() {
+async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_rule_with_a_limit() {
     let start = |settings| Cluster::start_with(settings, |_| {});
     let (source, refilled, restored) = tokio::join!(start(BRIEF), start(SMALL), start(SMALL));
     let desk = Desk::new();
@@ -73,7 +50,7 @@ async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_past_se
     move_out(&source, &[0]).await;
     desk.run(&source, "seal --where docket=sealed --through 1").await.unwrap();
     desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    assert_says(&desk.run(&refilled, "seals import seals.jsonl").await.unwrap(), &["caught-up"]);
+    desk.run(&refilled, "seals import seals.jsonl").await.unwrap();
     let words = format!("restore --seals-from={}", source.local.layout.seeds());
     outcome(&mut place.command(&words, Some(&restored))).await.unwrap();
 
@@ -87,7 +64,7 @@ async fn no_search_or_hold_sees_the_history_that_writers_deliver_under_a_past_se
 
         target.load(&[in_docket(0, 2, "open")]).await;
         send_watermark(&target, "keyword", "fleet").await;
-        assert_says(&desk.run(&target, "seals doubts").await.unwrap(), &[&name(0)]);
+        assert_eq!(withheld(&target).await, [1]);
         assert_eq!(shown(&target).await, names([0]));
         assert_eq!(ids(&target.search(json!({"at": in_replay})).await), names([]));
     }
@@ -101,119 +78,40 @@ async fn no_hold_keeps_the_history_that_writers_deliver_after_a_forced_recovery(
     hold.unwrap_err().assert(503, "unavailable", "the cluster is closed");
 }
 
-/// Filing 0 passes through a sealed docket, and is corrected under the same revision. Returns the correction.
-async fn misfile_and_correct(cluster: &Cluster) -> [Filing; 1] {
-    let correction = [in_docket(0, 1, "corrected")];
-    Desk::new().run(cluster, "seal --where docket=sealed --forever").await.unwrap();
-    cluster.load(&[in_docket(0, 1, "sealed")]).await;
-    cluster.load(&correction).await;
-    correction
-}
-
 #[tokio::test]
 async fn a_restore_of_a_restore_shows_a_correction_that_the_first_had_yet_to_get() {
-    let source = Cluster::start_with(SMALL, |_| {}).await;
-    let folder = tempfile::tempdir().unwrap();
-    let [first, second] = ["first", "second"].map(|name| Place::folder(&folder.path().join(name)));
+    let (source, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let [first, second] = ["first", "second"].map(|name| Place::folder(&desk.path().join(name)));
     source.load(&[in_docket(0, 1, "open")]).await;
     first.run("backup create", Some(&source)).await.unwrap();
-    let correction = misfile_and_correct(&source).await;
+    make_rule(&source, "sealed", "--forever").await;
+    let correction = [in_docket(0, 2, "corrected")];
+    source.load(&[in_docket(0, 1, "sealed")]).await;
+    source.load(&correction).await;
+    release(&source, &[0]).await;
     let between = restore(&first, &source).await;
     second.run("backup create", Some(&between)).await.unwrap();
     let target = restore(&second, &between).await;
     assert_eq!(shown(&target).await, names([]));
+
+    // Seals that return from a cluster which lacks the correction do not hide it.
+    desk.run(&target, "seals export file").await.unwrap();
+    desk.run(&source, "seals import file").await.unwrap();
     target.load(&correction).await;
-    assert_eq!(shown(&target).await, names([0]));
+    assert_eq!((shown(&source).await, shown(&target).await), (names([0]), names([0])));
 }
 
 #[tokio::test]
-async fn seals_that_return_from_a_cluster_which_lacks_a_correction_do_not_hide_it() {
-    let (source, refilled) =
-        tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start_with(SMALL, |_| {}));
-    let desk = Desk::new();
-    let place = Place::folder(&desk.path().join("backup"));
-    source.load(&[in_docket(0, 1, "open")]).await;
-    place.run("backup create", Some(&source)).await.unwrap();
-    misfile_and_correct(&source).await;
-    desk.run(&source, "seals export seals.jsonl").await.unwrap();
-    desk.run(&refilled, "seals import seals.jsonl").await.unwrap();
-    for (file, target) in [("refilled", refilled), ("restored", restore(&place, &source).await)] {
-        desk.run(&target, &format!("seals export {file}")).await.unwrap();
-        desk.run(&source, &format!("seals import {file}")).await.unwrap();
-        assert_eq!(shown(&source).await, names([0]), "{file}");
-    }
-}
-
-#[tokio::test]
-async fn a_replay_under_a_rule_seals_no_correction_under_the_same_revision() {
-    let cluster = cluster_with_imported_rule(&Desk::new()).await;
-    cluster.load(&[in_docket(0, 1, "sealed")]).await;
-    cluster.load_into(&["keyword"], &[in_docket(0, 1, "open")]).await;
-    settle_as_public(&cluster, &[0]).await;
-    assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the correction");
-}
-
-#[tokio::test]
-async fn a_replay_under_a_rule_seals_no_vectors_that_a_corrected_filing_uses() {
-    let cluster = cluster_with_imported_rule(&Desk::new()).await;
-    cluster.load(&[in_docket(0, 1, "sealed")]).await;
-    cluster.load_into(&["keyword"], &[in_docket(0, 2, "open")]).await;
-    settle_as_public(&cluster, &[0]).await;
-    assert_eq!(shown(&cluster).await, names([0]), "the replay has sealed the vectors");
-}
-
-#[tokio::test]
-async fn a_filing_that_passes_through_a_sealed_docket_is_withheld_with_its_receipts_until_it_is_settled() {
-    let cluster = cluster_with_imported_rule(&Desk::new()).await;
-    let session = cluster.load(&[in_docket(0, 1, "open")]).await;
-    let cited = cluster.search(json!({"receipt": true, "session": session})).await;
-    cluster.load(&[in_docket(0, 2, "sealed")]).await;
-    cluster.load(&[in_docket(0, 3, "open")]).await;
-    let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
-    assert_eq!(ids(&opened), names([]));
-    settle_as_public(&cluster, &[0]).await;
-    assert_eq!(shown(&cluster).await, names([0]));
-    let opened = cluster.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
-    assert_eq!(ids(&opened), names([0]));
-}
-
-#[tokio::test]
-async fn a_seal_by_filter_on_a_restored_cluster_binds_the_old_clusters_later_receipts() {
+async fn a_rule_on_a_restored_cluster_binds_the_old_clusters_later_receipts() {
     let (source, folder) = (Cluster::start_with(SMALL, |_| {}).await, tempfile::tempdir().unwrap());
-    let (place, desk) = (Place::folder(folder.path()), Desk::new());
-    source.load(&[in_docket(1, 1, "reopened")]).await;
+    let place = Place::folder(folder.path());
     place.run("backup create", Some(&source)).await.unwrap();
     let target = restore(&place, &source).await;
-    for cluster in [&source, &target] {
-        desk.run(cluster, "seal --where docket=reopened --through 1").await.unwrap();
-    }
+    lift(&target, &make_rule(&target, "reopened", "--through 1").await).await;
     let session = source.load(&[in_docket(0, 1, "reopened")]).await;
     let cited = source.search(json!({"receipt": true, "session": session})).await;
     assert_eq!(ids(&cited), names([0]));
-    desk.run(&target, "seals caught-up").await.unwrap();
-    target.load(&[in_docket(0, 1, "reopened")]).await;
     target.search(json!({"session": target.load(&[in_docket(0, 2, "reopened")]).await})).await;
     let opened = target.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(opened["withheld"], json!([1]), "revision 2 may be the redaction of the cited one");
-}
-
-#[tokio::test]
-async fn a_writer_that_repeats_a_draft_seals_no_correction() {
-    let cluster = Cluster::start_with(BRIEF, |_| {}).await;
-    cluster.load(&in_old_docket()).await;
-    correct_and_expire(&cluster).await;
-    Desk::new().run(&cluster, "seal --where docket=old --forever").await.unwrap();
-    for docket in ["old", "open"] {
-        let stamp = cluster.write("keyword", json!([])).await["commit"].take();
-        let ops = [in_docket(0, 1, docket).put("keyword")];
-        cluster.try_write("keyword", json!({"ops": ops, "stamp": stamp})).await.unwrap();
-    }
-    settle_as_public(&cluster, &[0]).await;
-    assert_eq!(shown(&cluster).await, names(0..3), "the repeated draft has sealed its correction");
-}
-
-#[tokio::test]
-async fn a_restore_under_a_past_seal_leaves_a_cited_revision_from_before_the_filing_matched() {
-    let (_target, cited) = restore_a_cited_filing("--through 2").await;
-    assert_eq!(cited, names([0]), "the restore has sealed the first revision");
 }

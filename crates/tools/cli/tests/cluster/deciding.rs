@@ -1,0 +1,196 @@
+//! An admin lists the withheld filings and decides on them, with the commands. Other tests use its helpers.
+
+use serde_json::{Value, json};
+use tidemark_core::{Commit, Condition, Filter, Revision, Scalar, Timestamp};
+use tidemark_seals::{ExportedFact, Extent, Fact, SealOrder, StandingOrder};
+use tidemark_wire::map::Settings;
+
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+    seals::{audit_log, deleted_revision, in_docket, shown},
+};
+
+async fn start() -> (Cluster, Desk) {
+    (Cluster::start_with(Settings { partitions: 1, replicas: 1, ..SETTINGS }, |_| {}).await, Desk::new())
+}
+
+/// Returns the rule's id.
+pub async fn make_rule(cluster: &Cluster, docket: &str, extent: &str) -> String {
+    let made = Desk::new().json(cluster, &format!("seal --where docket={docket} {extent}")).await;
+    made["rule"]["id"].as_str().unwrap().into()
+}
+
+pub async fn lift(cluster: &Cluster, rule: &str) {
+    Desk::new().run(cluster, &format!("seals lift {rule}")).await.unwrap();
+}
+
+pub async fn settle(cluster: &Cluster, ranks: &[usize], decision: &str) -> Result<String, String> {
+    Desk::new()
+        .run(cluster, &format!("seals settle {} {decision}", names(ranks.iter().copied()).join(" ")))
+        .await
+}
+
+/// Says that these filings are public. Each must be hidden until then.
+pub async fn release(cluster: &Cluster, ranks: &[usize]) {
+    let before = shown(cluster).await;
+    assert!(
+        !ranks.iter().any(|&rank| before.contains(&name(rank))),
+        "a withheld filing is shown: {before:?}"
+    );
+    settle(cluster, ranks, "--public").await.unwrap();
+}
+
+/// The ranks of the filings that `seals withheld` lists.
+pub async fn withheld(cluster: &Cluster) -> Vec<usize> {
+    let listed = Desk::new().json(cluster, "seals withheld").await;
+    let rank = |it: &Value| it["id"].as_str().unwrap().rsplit_once('-').unwrap().1.parse().unwrap();
+    let mut ranks = Vec::from_iter(listed["filings"].as_array().unwrap().iter().map(rank));
+    ranks.sort_unstable();
+    ranks
+}
+
+/// Imports what `seal --where docket=… --through 1` left in the files of 0.5.0, without its deletes.
+pub async fn import_old_seal(cluster: &Cluster, docket: &str) {
+    let filter = Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Text(docket.into())]))]);
+    let order = SealOrder::new(filter.into(), Extent::Through(Revision(1)), Timestamp(0), 7);
+    let ended = StandingOrder { swept_at: Some(Commit(1)), ..StandingOrder::foreign(order) }.ended();
+    let word = ExportedFact::new(Fact::Ended(ended), Some(1)).to_string();
+    cluster.post("/v1/seals", json!({"seals": [], "past_seals": [word]})).await.unwrap();
+    while cluster.post("/v1/seal-orders/sweep", json!({})).await.unwrap()["unswept"] != 0 {}
+}
+
+pub async fn lift_old_seals(cluster: &Cluster) {
+    let listed = Desk::new().json(cluster, "seals rules").await;
+    for old in listed["old_seals"].as_array().into_iter().flatten() {
+        lift(cluster, old["id"].as_str().unwrap()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_decision_holds_only_for_the_filing_as_it_was_listed() {
+    let (cluster, _) = start().await;
+    let session = cluster.load(&[0, 1, 2].map(|rank| in_docket(rank, 1, "sealed"))).await;
+    let receipt = cluster.search(json!({"session": session, "receipt": true})).await["receipt"].take();
+    let left_out = async || {
+        cluster.post("/v1/receipts/open", json!({"receipt": receipt})).await.unwrap()["withheld"].take()
+    };
+    make_rule(&cluster, "sealed", "--forever").await;
+    assert_eq!((shown(&cluster).await, withheld(&cluster).await), (names([]), vec![0, 1, 2]));
+    assert_eq!(left_out().await, json!([1, 2, 3]));
+
+    let listed = cluster.get("/v1/doubts").await.unwrap();
+    let settle = async |rank, finding: &str| {
+        let filing = listed["filings"].as_array().unwrap().iter().find(|it| it["id"] == name(rank)).unwrap();
+        let request = json!({"finding": finding, "looks": [filing["look"]]});
+        cluster.post("/v1/doubts/settle", request).await.unwrap()["changed"] == json!([])
+    };
+    let saved = cluster.write("keyword", [in_docket(2, 2, "open").put("keyword")]).await;
+    assert_eq!(saved["withheld"][0]["id"], Value::from(name(2)));
+    for _ in 0..2 {
+        assert!(settle(0, "public").await && settle(1, "sealed").await);
+        assert!(!settle(0, "sealed").await && !settle(1, "public").await && !settle(2, "sealed").await);
+    }
+    assert_eq!((shown(&cluster).await, withheld(&cluster).await), (names([0]), vec![2]));
+    assert_eq!(left_out().await, json!([2, 3]));
+    assert_eq!(
+        [deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await],
+        [json!(null), json!(1)]
+    );
+    assert_says(&audit_log(&cluster), &["settle as public", "settle as sealed"]);
+    let bad = json!({"finding": "public", "looks": ["x"]});
+    assert_eq!(cluster.post("/v1/doubts/settle", bad).await.unwrap_err().status, 400);
+}
+
+#[tokio::test]
+async fn a_mistaken_rule_is_undone_by_a_lift_and_a_whole_release() {
+    let (cluster, desk) = start().await;
+    cluster.load(&[in_docket(0, 1, "24-cv-7"), in_docket(1, 1, "24-CV-7"), in_docket(2, 1, "open")]).await;
+    cluster.load_into(&["keyword"], &[in_docket(0, 2, "24-cv-7")]).await;
+    let tried = desk.run(&cluster, "seal --where docket=24-cv-7 --forever --dry-run").await.unwrap();
+    assert_says(&tried, &["This would withhold 2 filings", &name(1)]);
+    let rule = make_rule(&cluster, "24-cv-7", "--forever").await;
+    assert_eq!(desk.json(&cluster, "seals doubts").await, desk.json(&cluster, "seals withheld").await);
+
+    let undo = format!("seals settle --rule {rule} --public --whole");
+    assert_says(&desk.run(&cluster, &format!("seals lift {rule}")).await.unwrap(), &[&undo]);
+    assert_eq!(shown(&cluster).await, names([2]));
+    assert_says(&desk.run(&cluster, &undo).await.unwrap(), &["2 filings as wholly public"]);
+    assert_eq!((shown(&cluster).await, withheld(&cluster).await), (names(0..3), vec![]));
+    assert_says(&desk.run(&cluster, &undo).await.unwrap_err(), &["no rule has that id"]);
+    for misuse in ["--all --whole", "--all --sealed --whole", "--public"] {
+        desk.run(&cluster, &format!("seals settle {misuse}")).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn a_correction_under_the_caught_revision_is_refused_with_its_remedy() {
+    let (cluster, desk) = start().await;
+    make_rule(&cluster, "sealed", "--forever").await;
+    cluster.load(&[0, 1].map(|rank| in_docket(rank, 1, "sealed"))).await;
+    cluster.load(&[in_docket(0, 1, "open"), in_docket(1, 2, "open")]).await;
+    assert_says(&desk.run(&cluster, "seals withheld").await.unwrap(), &["1 (needs a higher one)"]);
+    let refusal = desk.run(&cluster, "seals settle --all --public").await.unwrap_err();
+    assert_says(&refusal, &[&name(0), "under a higher revision", "--whole"]);
+    assert_eq!(shown(&cluster).await, names([1]));
+
+    cluster.load(&[in_docket(0, 2, "open")]).await;
+    assert_says(
+        &desk.run(&cluster, "seals settle --all --public").await.unwrap_err(),
+        &["changed meanwhile"],
+    );
+    desk.run(&cluster, "seals withheld").await.unwrap();
+    desk.run(&cluster, "seals settle --all --public").await.unwrap();
+    assert_eq!(shown(&cluster).await, names(0..2));
+}
+
+#[tokio::test]
+async fn a_decision_on_a_rule_reaches_no_further_than_that_rule() {
+    let (cluster, desk) = start().await;
+    let in_both =
+        |rank, revision| Filing { fields: json!({"docket": ["a", "b"]}), ..in_docket(rank, revision, "") };
+    cluster.load(&[in_docket(0, 1, "a"), in_both(1, 1), in_both(2, 2), in_docket(3, 1, "b")]).await;
+    let (a, b) = (make_rule(&cluster, "a", "--through 1").await, make_rule(&cluster, "b", "--forever").await);
+    let decide =
+        async |rule, decision| desk.json(&cluster, &format!("seals settle --rule {rule} {decision}")).await;
+
+    let released = decide(&a, "--public").await;
+    assert_eq!((&released["settled"], shown(&cluster).await), (&json!([name(0)]), names([0])));
+    let sealed = decide(&a, "--sealed").await;
+    assert_eq!((&sealed["settled"], &sealed["left"]), (&json!([name(1)]), &json!([name(2)])));
+    assert_eq!(deleted_revision(&cluster, 2).await, Value::Null);
+    for count in [2, 0] {
+        assert_eq!(decide(&b, "--sealed").await["settled"].as_array().unwrap().len(), count);
+    }
+    assert_eq!((shown(&cluster).await, withheld(&cluster).await), (names([0]), vec![]));
+}
+
+#[tokio::test]
+async fn a_rule_that_is_repeated_names_the_filings_that_an_admin_has_released() {
+    let (cluster, desk) = start().await;
+    cluster.load(&[0, 1].map(|rank| in_docket(rank, 1, "sealed"))).await;
+    let rule = make_rule(&cluster, "sealed", "--forever").await;
+    release(&cluster, &[0]).await;
+    let repeated = desk.json(&cluster, "seal --where docket=sealed --forever").await;
+    assert_eq!((&repeated["sealed"], shown(&cluster).await), (&json!(false), names([0])));
+    assert_says(&repeated["warnings"].to_string(), &[&name(0), "lift the rule and make it anew"]);
+
+    lift(&cluster, &rule).await;
+    assert_eq!(desk.json(&cluster, "seal --where docket=sealed --forever").await["sealed"], true);
+    assert_eq!(shown(&cluster).await, names([]));
+}
+
+#[tokio::test]
+async fn an_old_seal_is_listed_and_withholds_until_it_is_lifted() {
+    let (cluster, desk) = start().await;
+    cluster.load(&[in_docket(0, 1, "ended")]).await;
+    import_old_seal(&cluster, "ended").await;
+    cluster.load(&[in_docket(1, 1, "ended"), in_docket(2, 2, "ended")]).await;
+    let id = desk.json(&cluster, "seals rules").await["old_seals"][0]["id"].as_str().unwrap().to_owned();
+    assert_says(&desk.run(&cluster, "seals rules").await.unwrap(), &[&id, "before 0.6.0"]);
+    lift(&cluster, &id).await;
+    cluster.load(&[in_docket(3, 1, "ended")]).await;
+    assert_eq!(shown(&cluster).await, names([2, 3]));
+    desk.run(&cluster, &format!("seals settle --rule {id} --public --whole")).await.unwrap();
+    assert_eq!(shown(&cluster).await, names(0..4));
+}
