@@ -1,8 +1,8 @@
 //! Backs a cluster up to a folder or an S3-compatible store, and restores it.
 //!
 //! A backup is what each index holds and has deleted at one commit, as puts and deletes that suit any number
-//! of partitions. A follower then adds the deletes, veils and seal orders that come later, so that a restore revives no sealed
-//! filing. `docs/backup.md` has the commands and the files.
+//! of partitions. A follower then adds the deletes, withholdings, releases and rules that come later, so that a restore
+//! revives no hidden filing. `docs/backup.md` has the commands and the files.
 
 mod age;
 mod archive;
@@ -10,7 +10,6 @@ mod before_split;
 mod cluster;
 mod contents;
 mod copy;
-mod draft_vectors;
 mod error;
 mod folder;
 mod follow;
@@ -19,7 +18,6 @@ mod orders;
 mod restore;
 mod s3;
 mod sealing;
-mod untested;
 mod window;
 
 pub use archive::Archive;
