@@ -19,7 +19,8 @@ from corpus import (
 )
 from language import Texts
 from listings import Matches
-from model import Seals, State, Verdict
+from model import State, Verdict
+from seals import Seals
 
 TOKEN_ERROR, BM25_ERROR = 0.02, 1e-4
 # The bound in the internals' docs for a stored row and a query, which is ten times tighter than the promise.
@@ -71,13 +72,8 @@ class View:
         is_level = np.maximum.reduce(list(self.held.values())) == self.lowest
         wanted = matching & is_level if request.get("same_revision") else matching
         present = wanted & (self.lowest > self.deleted)
-        texts = self.states["keyword"].versions
-        sure = present & (self.lowest > self.seals.may) & (texts > self.seals.may_veil)
-        for index in INDEXES[1:]:
-            sure &= ~self.seals.may_seal_vectors(index, self.states[index])
-        possible = (
-            present & (self.lowest > self.seals.must) & (texts > self.seals.must_veil) & ~self.seals.ruled
-        )
+        sure = present & (self.lowest > self.seals.may)
+        possible = present & (self.lowest > self.seals.must) & ~self.seals.ruled
         if "text" in request:
             scores = self.texts.bm25(meaning, places["keyword"][self.held["keyword"] > 0])[places["keyword"]]
         counted = scores > 0 if "text" in request else wanted
@@ -94,8 +90,9 @@ class View:
             return
         if "text" not in request and len(self.answer["hits"]) < request["candidates"]:
             shown = [number(hit["id"]) for hit in self.answer["hits"]]
-            for corrected in np.flatnonzero(sure & (self.seals.must_veil > 0)):
-                yield "veiled.spares_correction", corrected in shown, corrected
+            for doc in np.flatnonzero(sure & (self.seals.ever > self.seals.may_delete)).tolist():
+                is_released = self.lowest[doc] <= self.seals.ever[doc]
+                yield "withheld.released" if is_released else "withheld.spares_later", doc in shown, doc
         rule = "citation" if meaning.only_in else "filter" if meaning.condition is None else "legal_syntax"
         for hit in self.answer["hits"]:
             doc = number(hit["id"])

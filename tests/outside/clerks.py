@@ -1,5 +1,6 @@
 """The clerks who correct filings and seal by filter. Each story has a new filing that nobody else writes."""
 
+import itertools
 import random
 import time
 
@@ -8,12 +9,21 @@ from run import Run, numbers
 
 HOLD_SECONDS = 3600
 REVISITED = 20
+FINDINGS = ("public", "whole", "sealed")
 
 
 def amend(run: Run) -> None:
-    while not run.stop.wait(random.uniform(0, 1)):
-        story = Story(run)
-        random.choice((story.correct, story.veil_past, story.veil_arrival, story.seal_present))()
+    """Goes through every story with every finding, so that even a short run has them all."""
+    plots = list(
+        itertools.product((Story.withhold_past, Story.withhold_arrival, Story.withhold_present), FINDINGS)
+    )
+    random.shuffle(plots)
+    for turn, (plot, finding) in enumerate(itertools.cycle(plots)):
+        if run.stop.wait(random.uniform(0, 0.5)):
+            return
+        if turn % 3 == 0:
+            Story(run).correct()
+        plot(Story(run), finding)
         docs = random.sample(run.source.amended, min(REVISITED, len(run.source.amended)))
         run.search(run.query() | {"filter": dockets(docs), "session": run.saved})
         run.read(random.choice(INDEXES), docs, {"session": run.saved})
@@ -28,7 +38,8 @@ class Story:
         self.run = run
         self.doc = run.source.add_amended()
         self.is_stamped = random.random() < 0.7
-        self.sealed_docket = {"docket": docket(self.doc, MISFILED)}
+        # The act that made the filing's rule, and that rule's id.
+        self.rule: tuple[int, str] | None = None
         self.stamps: dict[tuple[str, Change], Json] = {}
         self.lost: set[tuple[str, Change]] = set()
         # Each search that may have shown the filing, and the notes with which to repeat it.
@@ -48,38 +59,39 @@ class Story:
         self.cite()
         self.send_late_copies()
 
-    def veil_past(self) -> None:
-        """A misfiled revision is corrected, and then its docket is sealed. Only the correction stays."""
+    def withhold_past(self, finding: str) -> None:
+        """A misfiled revision is corrected, and then its docket gets a rule."""
         self.put(INDEXES, 1, 0)
         self.put(INDEXES, 2, MISFILED)
-        replaced = time.monotonic()
         self.put(random.choice((INDEXES, INDEXES[:1])), *random.choice(((2, 2), (3, 0))))
-        extent = random.choice(({"through": 2}, {"through": 3}, {"forever": True}))
-        self.order(extent, veils=[Change(self.doc, 2, 0, MISFILED)], replaced=replaced)
-        self.look()
-        self.send_late_copies()
+        self.order(random.choice(({"through": 2}, {"through": 3}, {"forever": True})))
+        self.decide(finding, 4)
 
-    def veil_arrival(self) -> None:
-        """Under a rule, a put that keeps its revision is veiled and not stored. A correction follows."""
-        # An erasure would remove the uncorrected filing's rows, at a commit that the model can't know.
-        if not self.run.no_erasure.acquire(blocking=False):
-            return
-        try:
-            self.put(INDEXES, 1, 0)
-            self.order({"forever": True})
-            self.send("keyword", Change(self.doc, 1, 0, MISFILED), is_stored=False)
-            self.look()
-            self.put(INDEXES[:1], 1, 2)
-        finally:
-            self.run.no_erasure.release()
-        self.send_late_copies()
+    def withhold_arrival(self, finding: str) -> None:
+        """Under a rule, an edit moves the filing into the docket. Another takes it out, under that revision."""
+        self.put(INDEXES, 1, 0)
+        self.order({"forever": True})
+        self.put(INDEXES[:1], 1, MISFILED)
+        self.put(INDEXES[:1], 1, 2)
+        self.decide(finding, 2)
 
-    def seal_present(self) -> None:
-        """A filing that matches now is deleted through a revision, and the next one brings it back."""
+    def withhold_present(self, finding: str) -> None:
+        """A filing matches when its docket gets a rule."""
         self.put(INDEXES, 1, MISFILED)
-        self.order({"through": 1}, docs=[self.doc])
+        self.order(random.choice(({"through": 1}, {"forever": True})))
+        self.decide(finding, 2)
+
+    def decide(self, finding: str, revision: int) -> None:
+        """An admin decides, which no late copy may undo. The next revision comes, in the docket or not."""
         self.look()
-        self.put(INDEXES, 2, 0)
+        self.run.settle(self.doc, finding)
+        self.cite()
+        self.send_late_copies()
+        if random.random() < 0.5:
+            self.lift()
+        self.put(random.choice((INDEXES, INDEXES, INDEXES[:1])), revision, random.choice((0, MISFILED)))
+        if random.random() < 0.7 and self.run.settle(self.doc, "public"):
+            self.cite()
         self.send_late_copies()
 
     def put(self, indexes: tuple[str, ...], revision: int, draft: int) -> None:
@@ -87,7 +99,7 @@ class Story:
             self.send(index, Change(self.doc, revision, 0, draft))
         self.cite()
 
-    def send(self, index: str, change: Change, is_stored: bool = True, is_copy: bool = False) -> None:
+    def send(self, index: str, change: Change, is_copy: bool = False) -> None:
         run = self.run
         if (index, change) not in self.stamps:
             corrects = any((to, sent.put) == (index, change.put) for to, sent in self.stamps)
@@ -95,20 +107,15 @@ class Story:
         stamp = self.stamps[index, change]
         body = {"ops": run.pool.ops(index, [change])} | stamp
         body |= {"wait": "searchable"} if random.random() < 0.3 else {}
-        summary = {
-            "changes": [change] if is_stored else [],
-            "is_copy": is_copy,
-            "waits": "wait" in body,
-        } | stamp
-        notes = {} if is_stored else {"veils": [change]}
+        summary = {"changes": [change], "is_copy": is_copy, "waits": "wait" in body} | stamp
         if stamp and not self.is_stamped and not is_copy:
             # A retry of the draft has no stamp, and may land between this stamp and its batch.
             summary["may_lose"] = (index, change) not in self.lost
-        record = run.write(index, body, summary, **notes)
+        record = run.write(index, body, summary)
         if summary.get("may_lose") and record["status"] == 200 and record["answer"].get("lost"):
             self.lost.add((index, change))
             self.stamps[index, change] = run.stamp(index)
-            self.send(index, change, is_stored)
+            self.send(index, change)
 
     def send_late_copies(self) -> None:
         """As a proxy might, each with the stamp that it first had, if any."""
@@ -117,14 +124,20 @@ class Story:
             self.run.read(index, [self.doc], {"session": self.run.saved}, after_copy=True)
         self.look()
 
-    def order(self, extent: Json, **notes: Json) -> None:
-        body = {"filter": self.sealed_docket} | extent
-        notes["sweep"] = next(self.run.serial)
-        while True:
-            record = self.run.insist("order", "POST", "/v1/seal-orders", body, **notes)
-            if record["status"] != 200 or not record["answer"]["cursor"]:
+    def order(self, extent: Json) -> None:
+        """The rule may spell the docket with another dash."""
+        spelled = docket(self.doc, MISFILED).replace("-", random.choice("--\N{EN DASH}"))
+        body, act = {"filter": {"docket": [spelled]}} | extent, next(self.run.serial)
+        while (record := self.run.insist("order", "POST", "/v1/seal-orders", body, act=act))["status"] == 200:
+            if not record["answer"]["cursor"]:
+                self.rule = act, record["answer"]["rule"]["id"]
                 return
             body = body | {"cursor": record["answer"]["cursor"]}
+
+    def lift(self) -> None:
+        if self.rule:
+            act, rule = self.rule
+            self.run.insist("lift", "DELETE", f"/v1/seal-rules/{rule}", None, act=act)
 
     def query(self) -> Json:
         """A search that finds the filing if it is eligible."""

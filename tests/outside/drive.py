@@ -15,7 +15,6 @@ from corpus import INDEXES, PREFIX, Json, Pool
 from eraser import Eraser
 from followers import SAVED, Follower
 from history import Client
-from model import FOREVER
 from run import Run, commits, merge, pinned
 from writers import BATCH_CHANGES, WRITERS_PER_INDEX, Writer, canary, make_rules
 
@@ -153,13 +152,13 @@ def catch_up(run: Run, writers: list[Writer]) -> None:
         for writer in writers:
             changes = run.source.take(writer.index, BATCH_CHANGES)
             # The rules have been lifted by now, which the model does not know, so their filings are dropped.
-            writer.save([c for c in changes if run.source.sealed.get(c.doc) != FOREVER], time.monotonic())
+            writer.save([c for c in changes if c.doc not in run.source.ruled], time.monotonic())
         if run.search(run.query() | fresh | {"session": run.saved})["status"] == 200:
             return
 
 
 def read_back(run: Run) -> None:
-    """Lifts the rules, which must unseal nothing. Then asks every gateway for every document and gap."""
+    """Lifts the rules, which must release nothing. Then asks every gateway for every document and gap."""
     listing = run.insist("admin", "GET", "/v1/seal-rules", None)
     for rule in listing["answer"]["rules"] if listing["status"] == 200 else []:
         run.client.call("admin", "DELETE", f"/v1/seal-rules/{rule['id']}")

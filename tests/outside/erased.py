@@ -8,7 +8,8 @@ from functools import cache
 from pathlib import Path
 
 from corpus import Change, Json, number
-from model import FOREVER, Model, Seals, Verdict
+from model import Model, Verdict
+from seals import Seals
 
 # How long a batch that got no acknowledgement may still be on its way, as in a paused gateway.
 STRAY_SECONDS = 20
@@ -36,7 +37,7 @@ class Erasures:
     def spread(self, record: Json, seals: Seals) -> Iterator[Verdict]:
         """The model takes the deletes of this read on trust, so each must be one that a client sent."""
         for id_, _, deleted, _ in record["answer"]["documents"]:
-            yield "erased.only_sealed", min(deleted, FOREVER) <= seals.may[number(id_)], (id_, deleted)
+            yield "erased.only_sealed", deleted <= seals.may_delete[number(id_)], (id_, deleted)
 
     def finishing(self) -> Iterator[Verdict]:
         followed = [r for r in self.records if r["kind"] in ("erase", "erasure") and r["status"] == 200]
@@ -47,21 +48,15 @@ class Erasures:
         """What was sealed before the erasure began, and not put again since, as traces.py names it."""
         began = self.asked[erasure]
         sealed = self.model.acknowledged.through(began).deletes
-        veiled = self.model.veils["acknowledged"].through(began).versions
         put: set[str] = set()
         kept: set[str] = set()
         for record in self.records:
             if record["kind"] == "write":
                 is_late = record["end"] + (0 if record["status"] == 200 else STRAY_SECONDS) > began
-                for change in itertools.starmap(
-                    Change, record["request"]["changes"] + record.get("veils", [])
-                ):
+                for change in itertools.starmap(Change, record["request"]["changes"]):
                     if change.put:
                         doc = change.doc
-                        is_public = doc >= len(sealed) or (
-                            change.put > sealed[doc] and change.version > veiled[doc]
-                        )
-                        may_stay = is_late or is_public or self.model.settled_at.get(doc, 0) > began
+                        may_stay = is_late or doc >= len(sealed) or change.put > sealed[doc]
                         (kept if may_stay else put).update((str(doc), f"{doc} {change.version}"))
         return put - kept
 

@@ -5,7 +5,6 @@ import time
 from bisect import bisect_left
 
 from corpus import INDEXES, Json, number
-from model import FOREVER
 from run import Run, numbers
 
 READ_IDS = 1000
@@ -19,8 +18,7 @@ class Eraser:
 
     def work(self) -> None:
         while not self.run.stop.wait(self.pause):
-            with self.run.no_erasure:
-                self.erase()
+            self.erase()
 
     def erase(self) -> None:
         """Begins an erasure and follows it to its end. An unanswered attempt may begin another later."""
@@ -54,9 +52,7 @@ class Eraser:
         unexplained = {
             doc: revision
             for doc, revision in self.deletes(index, docs, last).items()
-            if revision
-            and run.delete_commits.get((index, doc, revision), last + 1) > last
-            and (index != "keyword" or revision < FOREVER)
+            if revision and run.delete_commits.get((index, doc, revision), last + 1) > last
         }
         commits = self.commits(index, since, last) if unexplained else []
         while unexplained:

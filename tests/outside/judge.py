@@ -14,16 +14,17 @@ from pathlib import Path
 import numpy as np
 import reads
 import repeats
+import withheld
 from answers import View
 from corpus import INDEXES, Flags, Json, Pool
-from doubts import Doubts
 from erased import Erasures
 from events import Events
 from history import load
 from language import Texts
-from model import RETENTION_SECONDS, Model, Seals, State, Verdict, reported
+from model import RETENTION_SECONDS, Model, State, Verdict, reported
 from news import possibly_new, surely_new
 from run import commits, numbers
+from seals import Seals, Withholdings
 from staleness import Staleness
 from traces import PATTERNS
 
@@ -44,7 +45,9 @@ NEEDED = (
 NEEDED_OF_LOADS = {
     "clerks": (
         *("stamps.hit", "stamps.read", "stamps.late_copy", "stamps.superseded"),
-        *("veiled.shown", "veiled.receipt", "veiled.text", "veiled.vectors", "veiled.spares_correction"),
+        *("withheld.shown", "withheld.text", "withheld.vectors", "withheld.told", "withheld.listed"),
+        *("withheld.settles_public", "withheld.settles_whole", "withheld.settles_sealed"),
+        *("withheld.needs_revision", "withheld.released", "withheld.cited_match"),
     ),
     "followers": ("since.complete",),
 }
@@ -58,7 +61,7 @@ class Judge:
     def __init__(self, header: Json, records: list[Json]) -> None:
         self.records, self.numbered = records, {record["n"]: record for record in records}
         self.model, self.texts = Model(records), Texts(Pool(**header["pool"]))
-        self.doubts = Doubts(records)
+        self.withholdings = Withholdings(self.model)
         self.staleness = Staleness(self.model, None if header["wrong_clocks"] else header["wall_clock"])
         self.erasures = Erasures(self.model, records)
         self.events = Events(header["events"], records)
@@ -101,26 +104,33 @@ class Judge:
 
     def exchange(self, record: Json) -> Iterator[Verdict]:
         kind, status = record["kind"], record["status"]
-        if status <= 0 or kind == "admin":
+        if status <= 0 or kind == "admin" or (kind, status) == ("lift", 404):
             return
         if kind in MUST_FAIL:
             yield MUST_FAIL[kind], status >= 400, status
         elif status >= 400:
             yield from self.refusal(record)
         elif kind == "missing":
-            yield from self.staleness.listing(record)
+            yield from self.staleness.listing(record, Seals(self.withholdings, record))
+        elif kind == "withheld":
+            yield from withheld.listing(record, Seals(self.withholdings, record))
+        elif kind == "settle":
+            yield from withheld.settlement(record, Seals(self.withholdings, record))
         elif kind == "holds":
             yield from self.holds(record)
         elif kind == "receipt":
-            yield from repeats.receipt(self.numbered[record["cites"]], record, Seals(self.model, record))
+            yield from repeats.receipt(
+                self.numbered[record["cites"]], record, Seals(self.withholdings, record)
+            )
         elif reported(record):
             yield from self.commits(record)
             yield from self.staleness.of_commits(record)
             if kind not in ("write", "stamp"):
-                yield from self.answer(record, Seals(self.model, record))
+                yield from self.answer(record, Seals(self.withholdings, record))
             elif kind == "write":
-                yield from reads.superseded(self.model, record)
-                yield from self.doubts.withheld(record)
+                seals = Seals(self.withholdings, record)
+                yield from reads.superseded(self.model, record, seals)
+                yield from withheld.told(record, seals) if record["index"] == "keyword" else ()
 
     def answer(self, record: Json, seals: Seals) -> Iterator[Verdict]:
         if any(self.model.is_unknown(index, stage["commit"]) for index, stage in reported(record).items()):
@@ -136,7 +146,7 @@ class Judge:
         if record["kind"] == "page" and ("sort" in record["request"] or not record["answer"]["cursor"]):
             pages = self.pages(record)
             yield from repeats.paging(
-                self.numbered[record["whole"]], pages, Seals(self.model, pages[0]), seals
+                self.numbered[record["whole"]], pages, Seals(self.withholdings, pages[0]), seals
             )
         if "at" in record["request"]:
             yield "repeatable.hold" if "hold" in record else "repeatable.retention", True, None
@@ -160,7 +170,7 @@ class Judge:
         hits = [hit for page in pages for hit in page["answer"]["hits"]]
         answer = first["answer"] | {"hits": hits, "cursor": None}
         whole = first | {"kind": "link", "end": pages[-1]["end"], "answer": answer}
-        yield from self.content(whole, Seals(self.model, whole))
+        yield from self.content(whole, Seals(self.withholdings, whole))
 
     def news(self, record: Json, states: dict[str, State]) -> tuple[Flags, Flags]:
         """A chain must leave no gap, so what is due counts from the commits that the last link searched."""
@@ -185,7 +195,7 @@ class Judge:
     def under(self, states: dict[str, State], record: Json, seals: Seals) -> Iterator[Verdict]:
         kind = record["kind"]
         if kind == "read":
-            yield from reads.read(self.model, record, states[record["index"]], seals)
+            yield from reads.read(record, states[record["index"]], seals)
             return
         view = View(self.texts, record, states, seals)
         if kind in ("search", "link"):
@@ -233,9 +243,8 @@ class Judge:
         if status == 404 and record["kind"] == "get":
             doc, session = record["doc"], numbers(request["session"])
             states = {index: self.model.saved[index].through(session[index]) for index in INDEXES}
-            seals = Seals(self.model, record)
-            may_be_deleted = min(state.held[doc] for state in states.values()) <= seals.may[doc]
-            yield "full.found", may_be_deleted or states["keyword"].versions[doc] <= seals.may_veil[doc], doc
+            seals = Seals(self.withholdings, record)
+            yield "full.found", min(state.held[doc] for state in states.values()) <= seals.may[doc], doc
             return
         if status == 409 and error.get("code") == "needs_stamp" and record["kind"] == "write":
             yield from reads.needs_stamp(self.model, record)

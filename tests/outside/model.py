@@ -15,13 +15,12 @@ from datetime import datetime
 from functools import cached_property
 
 import numpy as np
-from corpus import DRAFTS, INDEXES, Flags, Json, Numbers, Scores, number, version_of
+from corpus import DRAFTS, INDEXES, Flags, Json, Numbers, Scores, number
 from history import LOST
+from rules import FOREVER, Settlement, attempts, is_swept, rules, settlements
 
 # The check's name, whether it passed, and the evidence.
 Verdict = tuple[str, Json, object]
-# Stands for the revision that a seal rule deletes, which is the highest there is.
-FOREVER = 2**31 - 1
 CHECKPOINT_CHANGES = 20_000
 RETENTION_SECONDS = 60
 # A session can take a search this many commits past those that every partition can serve.
@@ -130,12 +129,6 @@ def reported(record: Json) -> dict[str, Json]:
     )
 
 
-def withheld_by_rules(record: Json) -> set[int]:
-    is_saved = record["kind"] == "write" and record["status"] == 200
-    puts = record["answer"].get("withheld", []) if is_saved else []
-    return {number(put["id"]) for put in puts if put["cause"] == "rule"}
-
-
 def is_beaten(record: Json) -> bool:
     """Whether a correction was told that it lost to a copy of its draft without a stamp. It is sent again."""
     return bool(record["request"].get("may_lose") and record["answer"].get("lost"))
@@ -152,10 +145,8 @@ def gather(records: list[Json]) -> list[Batch]:
             if status == 200:
                 batch.acknowledged, batch.commit = record["end"], record["answer"]["commit"]
                 batch.commit_time = seconds(record["answer"]["commit_time"])
-                # A rule veils the put that it withholds, so that is not stored.
-                unstored = withheld_by_rules(record)
-                stored = [it for it in batch.request["changes"] if not (it[1] and it[0] in unstored)]
-                batch.request = batch.request | {"changes": [] if is_beaten(record) else stored}
+                if is_beaten(record):
+                    batch.request = batch.request | {"changes": []}
             else:
                 batch.in_doubt = True
     return list(batches.values())
@@ -172,27 +163,11 @@ def deletes_by_erasures(records: list[Json]) -> Iterator[Batch]:
             )
 
 
-def sweeps(records: list[Json], having: str) -> Iterator[tuple[Json, float]]:
-    """The first request of each seal that has this note, and the time from which that seal holds."""
-    attempts = defaultdict(list)
-    for record in records:
-        if having in record:
-            attempts[record.get("sweep", record["batch"])].append(record)
-    for tries in attempts.values():
-        last = tries[-1]
-        has_ended = last["status"] == 200 and (
-            last["answer"]["rule"]["swept"] if last["kind"] == "rule" else not last["answer"].get("cursor")
-        )
-        yield tries[0], last["end"] if has_ended else math.inf
-
-
-def veils(records: list[Json]) -> Iterator[Batch]:
-    """Each names the highest version that it hides. A sweep leaves none if that version has expired."""
-    for first, made in sweeps(records, "veils"):
-        is_sure = made < first.get("replaced", math.inf) + RETENTION_SECONDS
-        yield Batch(
-            "keyword", {"changes": first["veils"]}, first["start"], acknowledged=made if is_sure else math.inf
-        )
+def delete_by(settlement: Settlement) -> Batch:
+    changes, call = [[settlement.doc, 0, settlement.revision, 0]], settlement.call
+    return Batch(
+        "keyword", {"changes": changes}, call.sent, settlement.in_doubt, call.acknowledged, settlement.commit
+    )
 
 
 class Model:
@@ -209,25 +184,27 @@ class Model:
             index: Sightings((r["end"], reported(r)[index]["commit"] - COMMITS_AHEAD) for r in searches)
             for index in INDEXES
         }
-        batches = gather(records)
+        self.rules, self.settlements = list(rules(records)), list(settlements(records))
+        sealings = [it for it in self.settlements if it.finding == "sealed"]
+        batches = gather(records) + list(map(delete_by, sealings))
         named = [doc for record in records for doc in record.get("docs", [record.get("doc", 0)])]
         named += [number(id_) for record in records for id_ in record["request"].get("ids", [])]
+        named += [doc for rule in self.rules for doc in rule.docs]
         self.documents = 1 + max(int(joined(batches)[:, 0].max()), *named)
         self.batches = {index: [batch for batch in batches if batch.index == index] for index in INDEXES}
-        veiling = list(veils(records))
-        self.veils = {key: Ledger(self.documents, veiling, key) for key in ("sent", "acknowledged")}
-        self.last_veils = self.veils["sent"].through(math.inf).versions
+        # Each document's highest revision that anything in the run may withhold.
+        self.last_withheld = np.zeros(self.documents, np.int32)
+        for rule in self.rules:
+            np.maximum.at(self.last_withheld, list(rule.docs), rule.through)
+        self.last_withheld[[it.doc for it in sealings]] = FOREVER
         self.first = {
             key: {index: self.first_puts(index, key) for index in INDEXES}
             for key in ("sent", "acknowledged", "commit", "commit_time")
         }
+        # Every text of a rule's `docs` matches it, so none is a hit from then on, even if its put has no answer yet.
         self.ruled_at = np.full(self.documents, math.inf)
-        self.sweepable_at = np.full(self.documents, math.inf)
-        self.swept_through = np.zeros(self.documents, np.int32)
-        self.settled_at: dict[int, float] = {}
-        for batch in self.deletes_by_filters(records):
-            batches.append(batch)
-            self.batches["keyword"].append(batch)
+        for *_, last in attempts(records, "rule").values():
+            self.ruled_at[last["docs"]] = last["end"] if is_swept(last) else math.inf
         for batch in batches:
             batch.after = self.seen[batch.index].highest_by(batch.sent)
         self.spread = list(deletes_by_erasures(records))
@@ -243,54 +220,16 @@ class Model:
             self.delete_commits[index] = Sightings((b.acknowledged, int(b.commit)) for b in deleting)
 
     def first_puts(self, index: str, key: str) -> Scores:
-        """For each document, the least value of `key` among the batches that put it, veiled ones aside."""
+        """For each document, the least value of `key` among the batches that put it, withheld ones aside."""
         least = np.full(self.documents, math.inf)
         for batch in self.batches[index]:
             docs = batch.changes[:, 0]
-            put = docs[self.outlasts_veils(index, docs, versions(batch.changes))]
+            put = docs[self.is_never_withheld(docs, batch.changes[:, 1])]
             np.minimum.at(least, put, getattr(batch, key))
         return least
 
-    def outlasts_veils(self, index: str, docs: Numbers, puts: Numbers) -> Flags:
-        """Which of these versions no veil of the run covers. A veil takes all the vectors of its revision."""
-        return (puts if index == "keyword" else puts - puts % DRAFTS) > self.last_veils[docs]
-
-    def deletes_by_filters(self, records: list[Json]) -> Iterator[Batch]:
-        """A seal by filter deletes a filing that matches once both exist, at a commit that nobody is told."""
-        first = {key: times["keyword"] for key, times in self.first.items()}
-        settled_by: dict[int, float] = {}
-        for record in records:
-            # A withheld filing is hidden at once, and deleted by the time that the driver has settled it.
-            for doc in withheld_by_rules(record):
-                first = {key: times.copy() for key, times in first.items()}
-                # An attempt whose answer was lost may have raised the doubt.
-                sent = min(it["start"] for it in records if it.get("batch") == record["batch"])
-                for key, at in ("sent", sent), ("acknowledged", record["end"]), ("commit", 0):
-                    first[key][doc] = min(first[key][doc], at)
-                settled_by.setdefault(doc, math.inf)
-                self.settled_at.setdefault(doc, math.inf)
-            if "settles" in record and record["status"] == 200:
-                doc = number(record["settles"])
-                settled_by[doc], self.settled_at[doc] = record["answer"]["commit"], record["end"]
-        for seal, made in sweeps(records, "docs"):
-            through = seal["request"].get("through", FOREVER)
-            later = (reported(record).get("keyword", {}) for record in records if record["start"] > made)
-            swept_by = next(
-                (stage["deletes_through"] for stage in later if "deletes_through" in stage), math.inf
-            )
-            for doc in seal["docs"]:
-                self.ruled_at[doc] = made if through == FOREVER else math.inf
-                self.swept_through[doc] = through
-                both_sent = max(seal["start"], first["sent"][doc])
-                self.sweepable_at[doc] = min(self.sweepable_at[doc], both_sent)
-                yield Batch(
-                    "keyword",
-                    {"changes": [[doc, 0, through, 0]]},
-                    sent=both_sent,
-                    in_doubt=True,
-                    acknowledged=max(made, first["acknowledged"][doc]),
-                    commit=max(swept_by, first["commit"][doc], settled_by.get(doc, 0)),
-                )
+    def is_never_withheld(self, docs: Numbers, revisions: Numbers) -> Flags:
+        return revisions > self.last_withheld[docs]
 
     def is_unknown(self, index: str, commit: int) -> bool:
         """Whether an erasure's deletes may be in a commit that expired before it could be read."""
@@ -311,48 +250,3 @@ class Model:
                     index: state.plus(joined(batch for batch in landed if batch.index == index))
                     for index, state in certain.items()
                 }
-
-
-class Seals:
-    """Each document's highest revision that a request must treat as deleted, and the highest that it may.
-
-    `must_veil` and `may_veil` are the same for veils, but have versions of the text.
-    """
-
-    def __init__(self, model: Model, record: Json) -> None:
-        self.must = model.acknowledged.through(record["start"]).deletes
-        self.may = model.sent.through(record["end"]).deletes
-        self.must_veil = model.veils["acknowledged"].through(record["start"]).versions
-        self.may_veil = model.veils["sent"].through(record["end"]).versions
-        self.ruled = model.ruled_at < record["start"]
-        self.may_be_swept = model.sweepable_at < record["end"]
-        self.model, self.record = model, record
-
-    def may_seal_vectors(self, index: str, state: State) -> Flags:
-        """The documents whose vectors in this state may be a veiled draft's, and replaced since."""
-        newest = self.model.received[index].through(self.record["end"])
-        return np.asarray((state.versions <= self.may_veil) & (state.versions < newest.versions))
-
-    def must_seal_vectors(self, index: str, doc: int, version: int) -> bool:
-        readable = self.model.readable[index].highest_by(self.record["start"])
-        return bool(self.must_veil[doc] >= version < self.model.saved[index].through(readable).versions[doc])
-
-    def shown(self, doc: int, hit: Json) -> Iterator[Verdict]:
-        yield "sealed.shown", min(hit["revisions"].values()) > self.must[doc], (doc, hit["revisions"])
-        yield "sealed.rule", not self.ruled[doc], doc
-        if self.must_veil[doc]:
-            yield "veiled.shown", version_of(hit) > self.must_veil[doc], hit
-
-    def may_cover(self, doc: int, hit: Json) -> bool:
-        if min(hit["revisions"].values()) <= self.may[doc] or version_of(hit) <= self.may_veil[doc]:
-            return True
-        return any(
-            self.may_veil[doc] >= hit["revisions"][index] * DRAFTS
-            and self.may_seal_vectors(index, self.model.saved[index].through(stage["commit"]))[doc]
-            for index, stage in reported(self.record).items()
-            if index != "keyword"
-        )
-
-    def surely_public(self, keyword: State) -> Flags:
-        """The documents with no delete at all, and no veil over the text that this state has."""
-        return np.asarray((self.may == 0) & ((self.may_veil == 0) | (keyword.versions > self.may_veil)))

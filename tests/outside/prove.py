@@ -75,19 +75,37 @@ def rule_more(record: Json) -> None:
     record["docs"] += [random.randrange(1, 900)] * (record["kind"] == "rule")
 
 
-def doubt_every_match(record: Json) -> None:
-    """As if a rule had doubted the puts that it dropped, however current their writer was."""
-    dropped = record["answer"]["superseded"]
-    ruled = {name(doc) for it in NUMBERED.values() if it["kind"] == "rule" for doc in it["docs"]}
-    record["answer"]["withheld"] = [{"id": id_, "cause": "rule"} for id_ in dropped if id_ in ruled]
+def tell_of_every_put(record: Json) -> None:
+    record["answer"]["withheld"] = [{"id": name(row[0])} for row in record["request"]["changes"]]
 
 
-def withhold_old_vectors(record: Json) -> None:
-    """A clerk's read without a session gets no vectors, though the filing has a public correction."""
-    if record["index"] != "keyword" and "at" in record["request"] and "session" not in record["request"]:
-        veiled = {name(row[0]) for it in NUMBERED.values() for row in it.get("veils", [])}
-        if veiled.issuperset(record["request"]["ids"]):
-            in_rows(3, None)(record)
+def of_clerks(lie: Lie) -> Lie:
+    """Tells the lie only in a request about one clerk's filing."""
+    return lambda record: (
+        len(record["request"].get("ids") or record["request"]["filter"]["docket"]) <= 2 and lie(record)
+    )
+
+
+def settled_as(finding: str, other: str) -> Lie:
+    """The cluster has then done what `finding` does, where the admin asked for `other`."""
+    return lambda record: record["finding"] == finding and record.update(finding=other)
+
+
+def release_earlier_views(record: Json) -> None:
+    """As if each release had come at a later commit, so that earlier views show what it released."""
+    if record["kind"] == "settle" and record["finding"] != "sealed":
+        record["answer"]["session"] = f"{2**40}.0.0"
+
+
+def forget_lifts(record: Json) -> None:
+    """As if a rule that stands had let a match through."""
+    if record["kind"] == "lift":
+        record["kind"] = "admin"
+
+
+def keep_cited_hits(record: Json) -> None:
+    as_before("cites")(record)
+    record["answer"]["withheld"] = []
 
 
 def cite_another_page(record: Json) -> None:
@@ -113,10 +131,6 @@ def read_drafts(marked: str, change: Callable[[int | None], int | None]) -> Lie:
 def as_before(note: str) -> Lie:
     """Gives the hits of the earlier answer that the note names, whatever has been sealed since."""
     return lambda record: record["answer"].update(hits=NUMBERED[record[note]]["answer"]["hits"])
-
-
-def hide_corrections(hits: list[Json]) -> None:
-    hits[:] = [hit for hit in hits if version_of(hit) % DRAFTS == 0]
 
 
 def in_last_page(change: Callable[[list[Json]], object]) -> Lie:
@@ -152,7 +166,7 @@ LIES: dict[str, Lie] = {
     "saved.read": in_rows(1, 0),
     "saved.read_back": in_rows(1, 0),
     "saved.content": in_answer("get", text="another text"),
-    "saved.content, under a correction": withhold_old_vectors,
+    "saved.content, of a clerk's filing": of_clerks(in_rows(3, None)),
     "saved.new_commit": in_answer("write", commit=1),
     "saved.rejects": accepted("bad_write"),
     "saved.recovers": refused("final", 503, "unavailable"),
@@ -185,7 +199,6 @@ LIES: dict[str, Lie] = {
     "sealed.shown": seal_everything,
     "sealed.receipt": seal_everything,
     "sealed.rule": rule_more,
-    "sealed.doubted": doubt_every_match,
     "sealed.read": in_rows(3, 0),
     "sealed.looks_unknown": in_rows(2, 1),
     "sealed.missing": ALL_MISSING,
@@ -229,11 +242,23 @@ LIES: dict[str, Lie] = {
     "stamps.needed": lambda record: record["status"] == 409 and record["request"].update(stamp=1),
     "stamps.superseded": lambda record: record["answer"]["superseded"].clear(),
     "stamps.superseded, unchecked": in_answer("write", unchecked=[name(0)]),
-    "veiled.shown": as_before("repeats"),
-    "veiled.receipt": as_before("cites"),
-    "veiled.text": read_drafts("index", lambda draft: draft or 0),
-    "veiled.vectors": read_drafts("index", lambda draft: draft or 0),
-    "veiled.spares_correction": in_hits(hide_corrections),
+    "withheld.shown": as_before("repeats"),
+    "withheld.shown, before its release": release_earlier_views,
+    "withheld.shown, under a standing rule": forget_lifts,
+    "withheld.receipt": as_before("cites"),
+    "withheld.cited_match": keep_cited_hits,
+    "withheld.text": read_drafts("index", lambda draft: draft or 0),
+    "withheld.vectors": read_drafts("index", lambda draft: draft or 0),
+    "withheld.vectors, below a release": settled_as("whole", "public"),
+    "withheld.released": of_clerks(in_hits(list.clear)),
+    "withheld.spares_later": in_hits(list.clear),
+    "withheld.told": in_answer("write", withheld=[], superseded=[], unchecked=[]),
+    "withheld.told_truly": tell_of_every_put,
+    "withheld.listed": in_answer("withheld", filings=[]),
+    "withheld.settles_public": in_answer("settle", changed=["key"]),
+    "withheld.settles_whole": in_answer("settle", changed=["key"]),
+    "withheld.settles_sealed": in_answer("settle", changed=["key"]),
+    "withheld.needs_revision": in_answer("settle", changed=[]),
     "since.complete": in_last_page(list.pop),
     "since.complete, over a gap": skip_commits,
     "since.once": in_last_page(lambda hits: hits.append(hits[0])),
@@ -286,8 +311,7 @@ def main() -> None:
         raise SystemExit("this history fails already; give one that passes")
     HEADER.update(header)
     NUMBERED.update((record["n"], record) for record in records)
-    # An honest history may have no doubt, but its lie makes some.
-    made = {check for check in (*honest.checks, "sealed.doubted") if check.startswith(options.only)}
+    made = {check for check in honest.checks if check.startswith(options.only)}
     missed = sorted(made - LIES.keys())
     lies = [lie for lie in LIES if check_of(lie) in made]
     for first in range(0, len(lies), default_processes()):

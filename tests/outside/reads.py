@@ -3,63 +3,37 @@
 from collections.abc import Iterator
 
 from corpus import DRAFTS, Change, Json, name, number
-from model import FOREVER, Model, Seals, State, Verdict, is_beaten
-from run import numbers
+from model import Model, State, Verdict, is_beaten
+from seals import Seals
 
 
-def read(model: Model, record: Json, state: State, seals: Seals) -> Iterator[Verdict]:
+def read(record: Json, state: State, seals: Seals) -> Iterator[Verdict]:
     check = "saved.read_back" if record.get("final") else "saved.read"
     rows = record["answer"]["documents"]
     yield check, [row[0] for row in rows] == record["request"]["ids"], "ids"
     for id_, revision, deleted, draft in rows:
         doc = number(id_)
         held = int(state.held[doc])
-        must_veil, may_veil = veiling(model, record, doc, state, seals)
         if record.get("key"):
-            must_hide = held <= seals.must[doc] or must_veil
-            allowed = {0} if must_hide else {0, held} if held <= seals.may[doc] or may_veil else {held}
+            allowed = {0} if held <= seals.must[doc] else {0, held} if held <= seals.may[doc] else {held}
             yield "sealed.looks_unknown", revision in allowed and not deleted, (doc, revision, deleted)
         else:
-            got = revision, min(deleted, FOREVER)
-            passed = got == (held, state.deletes[doc])
-            # A sweep also deletes the vectors of what it seals, unless their index is slow to answer.
-            if record["index"] != "keyword" and seals.may_be_swept[doc]:
-                through = model.swept_through[doc]
-                passed |= got == (held if held > through else 0, through)
-            yield check, passed, (doc, revision, deleted, held, state.deletes[doc])
-        if revision <= seals.must[doc]:
+            stored = held, state.deletes[doc]
+            yield check, (revision, deleted) == stored, (doc, revision, deleted, stored)
+        if revision <= seals.must_delete[doc]:
             yield "sealed.read", draft is None, doc
-        elif must_veil:
-            yield "veiled.text" if record["index"] == "keyword" else "veiled.vectors", draft is None, doc
-        elif draft is not None or not (revision <= seals.may[doc] or may_veil):
+        elif revision <= seals.must[doc]:
+            yield "withheld.text" if record["index"] == "keyword" else "withheld.vectors", draft is None, doc
+        elif draft is not None or revision > seals.may[doc]:
             due = state.versions[doc] % DRAFTS
             stamps = "stamps.late_copy" if "after_copy" in record else "stamps.read"
             yield stamps if due else "saved.content", draft == due, (doc, draft, due)
 
 
-def veiling(model: Model, record: Json, doc: int, state: State, seals: Seals) -> tuple[bool, bool]:
-    """Whether a veil must keep the content back, and whether it may."""
-    index, request = record["index"], record["request"]
-    if not seals.may_veil[doc]:
-        return False, False
-    if index == "keyword":
-        return state.versions[doc] <= seals.must_veil[doc], state.versions[doc] <= seals.may_veil[doc]
-    newest_text = model.received["keyword"].through(record["end"]).versions[doc]
-    in_session = numbers(request.get("session", "0.0.0"))["keyword"]
-    readable = model.readable["keyword"].highest_by(record["start"])
-    oldest_text = model.saved["keyword"].through(max(in_session, readable)).versions[doc]
-    vectors = state.puts[doc] * DRAFTS
-    return (
-        max(vectors, newest_text) <= seals.must_veil[doc]
-        or seals.must_seal_vectors(index, doc, state.versions[doc]),
-        max(vectors, oldest_text) <= seals.may_veil[doc] or seals.may_seal_vectors(index, state)[doc],
-    )
-
-
-def superseded(model: Model, record: Json) -> Iterator[Verdict]:
+def superseded(model: Model, record: Json, seals: Seals) -> Iterator[Verdict]:
     """Judges only a clerk's batch, which has one put of a filing that nobody else writes."""
     request, answer = record["request"], record["answer"]
-    if "is_copy" not in request or "veils" in record:
+    if "is_copy" not in request:
         return
     if answer.get("unchecked"):
         yield "stamps.superseded", not request["waits"], answer["unchecked"]
@@ -72,13 +46,12 @@ def superseded(model: Model, record: Json) -> Iterator[Verdict]:
         yield "stamps.superseded", has_copy, (change, answer["lost"])
         return
     held = model.saved[record["index"]].through(answer["commit"]).versions[change.doc]
-    seals = Seals(model, record)
     has_lost = held > change.version
-    may_be_deleted = change.put <= seals.may[change.doc]
+    may_be_deleted = change.put <= seals.may_delete[change.doc]
     # Only a batch that waits need hear of a higher revision or a delete.
     if not request["waits"] and (held // DRAFTS > change.put or may_be_deleted):
         return
-    if has_lost or not (may_be_deleted or change.version <= seals.may_veil[change.doc]):
+    if has_lost or not may_be_deleted:
         listed = answer.get("superseded", [])
         yield "stamps.superseded", listed == ([name(change.doc)] if has_lost else []), (change, listed)
 

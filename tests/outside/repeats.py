@@ -2,8 +2,9 @@
 
 from collections.abc import Iterator
 
-from corpus import Json, number
-from model import Seals, Verdict
+from corpus import Json, number, version_of
+from model import Verdict
+from seals import Seals
 
 
 def maybe_sealed(hit: Json, seals: Seals) -> bool:
@@ -44,9 +45,18 @@ def receipt(cited: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
     yield "citable.hits", answer["hits"] == kept, cited["n"]
     passed = (answer["request"], answer["stages"]) == (cited["request"], cited["answer"]["stages"])
     yield "citable.request", passed, cited["n"]
+    least = seals.model.saved["keyword"].through(seals.keyword_commits()[0]).versions
+    most = seals.model.received["keyword"].through(record["end"]).versions
     for rank, hit in ranked:
-        if rank in answer["withheld"]:
-            yield "citable.withheld", maybe_sealed(hit, seals), (rank, cited["n"])
+        doc, version, is_withheld = number(hit["id"]), version_of(hit), rank in answer["withheld"]
+        rules = [it.made for it in seals.rules_over(doc, hit) if cited["start"] < it.made.acknowledged]
+        if is_withheld:
+            may_match = version < most[doc] and any(it.sent < record["end"] for it in rules)
+            yield "citable.withheld", maybe_sealed(hit, seals) or may_match, (rank, cited["n"])
+        if version < least[doc] and any(
+            cited["end"] < it.sent and it.acknowledged < record["start"] for it in rules
+        ):
+            yield "withheld.cited_match", is_withheld, (rank, cited["n"])
     for hit in answer["hits"]:
         for name, passed, evidence in seals.shown(number(hit["id"]), hit):
             yield f"{name.split('.')[0]}.receipt", passed, evidence

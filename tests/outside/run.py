@@ -31,6 +31,8 @@ FORMS = (
     *("{0}! {1}", "{0}! {2}!", "{0}! /3 {2}", "{0}! +2 {1}", "{0}! AND {2}!", "{0} {1}! NOT {2}!"),
 )
 LISTED_FIELDS = ("court", "year")
+# The other answers after which a request is not sent again.
+FINAL = (("write", 409), ("lift", 204), ("lift", 404))
 
 
 def numbers(session: str) -> dict[str, int]:
@@ -66,7 +68,6 @@ class Run:
         self.receipts: list[Json] = []
         # The searches that were made under holds.
         self.held: list[Json] = []
-        self.no_erasure = threading.Lock()
         # As acknowledged: an index's highest put and delete of each document, its commits, and each delete's.
         self.newest: dict[str, dict[int, tuple[int, int]]] = {index: {} for index in INDEXES}
         self.commits: dict[str, set[int]] = {index: set() for index in INDEXES}
@@ -87,7 +88,7 @@ class Run:
         batch = next(self.serial)
         while True:
             record = self.client.call(kind, method, path, body, batch=batch, **notes)
-            is_final = record["status"] == 200 or (kind == "write" and record["status"] == 409)
+            is_final = record["status"] == 200 or (kind, record["status"]) in FINAL
             if is_final or time.monotonic() > self.give_up:
                 return record
             time.sleep(0.2)
@@ -103,19 +104,26 @@ class Run:
         record = self.insist("write", "POST", path, body, index=index, request=summary, **notes)
         if record["status"] == 200:
             self.note_saved(index, summary["changes"], record["answer"])
-            for id_ in {put["id"] for put in record["answer"].get("withheld", []) if put["cause"] == "rule"}:
-                self.settle_as_sealed(id_)
         return record
 
-    def settle_as_sealed(self, id_: str) -> None:
-        """A rule only withholds a match whose writer is behind it. No filing here has left such a docket."""
-        while True:
-            listing = self.insist("admin", "GET", f"/v1/doubts?id={id_}", None)
-            looks = [it["look"] for it in listing["answer"]["filings"]] if listing["status"] == 200 else []
-            if not looks:
-                break
-            self.client.call("admin", "POST", "/v1/doubts/settle", {"finding": "sealed", "looks": looks})
-        self.insist("stamp", "POST", "/v1/indexes/keyword/write", {"ops": []}, index="keyword", settles=id_)
+    def settle(self, doc: int, finding: str) -> bool:
+        """Lists a filing and decides it, if its text is withheld. Returns whether that was taken."""
+        listing = self.insist("withheld", "GET", f"/v1/doubts?id={name(doc)}", None, doc=doc)
+        filings = listing["answer"]["filings"] if listing["status"] == 200 else []
+        if not filings or filings[0].get("only_vectors"):
+            return False
+        revision, is_sealed = filings[0]["revision"], finding == "sealed"
+        body = {"finding": "sealed" if is_sealed else "public", "looks": [filings[0]["look"]]}
+        if is_sealed:
+            self.source.sealed[doc] = revision
+        notes = {"act": next(self.serial), "doc": doc, "finding": finding, "revision": revision}
+        body |= {"whole": True} if finding == "whole" else {}
+        record = self.insist("settle", "POST", "/v1/doubts/settle", body, **notes)
+        if record["status"] != 200 or record["answer"]["changed"]:
+            return False
+        saved = record["answer"] | {"commit": numbers(record["answer"]["session"])["keyword"]}
+        self.note_saved("keyword", [Change(doc, 0, revision)] * is_sealed, saved)
+        return True
 
     def query(self) -> Json:
         """A search whose hits are all of its candidates, so that each stage can be judged whole."""

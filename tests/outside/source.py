@@ -25,6 +25,8 @@ class Source:
         self.revisions: dict[int, int] = {}
         # Each document's highest revision that some index has been, or will be, told to delete.
         self.sealed: dict[int, int] = {}
+        # The documents of which every text matches a rule.
+        self.ruled: set[int] = set()
         self.busy_numbers = itertools.count(0, BUSY_EVERY)
         self.bulk_numbers = (doc for doc in itertools.count() if doc % BUSY_EVERY)
         self.busy: deque[int] = deque()

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 
 import numpy as np
 from corpus import INDEXES, Json, number
-from model import Batch, Model, Seals, State, Verdict, reported, seconds
+from model import Batch, Model, State, Verdict, reported, seconds
+from seals import Seals
 from writers import WRITERS_PER_INDEX
 
 CLOCK_SLACK_MS = 3
@@ -76,7 +77,7 @@ class Staleness:
     def most_missing(self, record: Json, index: str) -> int:
         own = self.model.saved[index].through(record["answer"]["stages"][index]["commit"])
         sent = self.model.sent.through(record["end"])
-        sealed = np.maximum(sent.deletes, self.model.veils["sent"].through(record["end"]).puts)
+        sealed = np.maximum(sent.deletes, self.model.last_withheld)
         return int(
             np.count_nonzero((sent.puts > own.deletes) & (own.puts <= sealed) & (own.puts < sent.puts))
         )
@@ -86,7 +87,7 @@ class Staleness:
         first = self.model.first
         for index, stage in stages.items():
             lacking = np.flatnonzero((states[index].puts == 0) & seals.surely_public(states["keyword"]))
-            pinned = {i: self.model.outlasts_veils(i, lacking, states[i].versions[lacking]) for i in INDEXES}
+            pinned = {i: self.model.is_never_withheld(lacking, states[i].puts[lacking]) for i in INDEXES}
             got, stamped = (
                 np.min([np.where(pinned[i], first[key][i][lacking], math.inf) for i in INDEXES], axis=0)
                 for key in ("acknowledged", "commit_time")
@@ -109,18 +110,18 @@ class Staleness:
                 )
                 yield "staleness.covers_unpinned", worst >= age, (index, worst, age)
 
-    def listing(self, record: Json) -> Iterator[Verdict]:
+    def listing(self, record: Json, seals: Seals) -> Iterator[Verdict]:
         model, index, entries = self.model, record["index"], record["answer"]["documents"]
         docs, times = [number(entry["id"]) for entry in entries], [entry["since"] for entry in entries]
         yield "missing.order", times == sorted(times) and len(set(docs)) == len(docs), index
         known_by = record["start"] - (0 if record.get("settled") else SETTLED_SECONDS)
         settled = {i: model.saved[i].through(model.seen[i].highest_by(known_by)) for i in INDEXES}
-        sent, known = model.sent.through(record["end"]), model.acknowledged.through(record["start"])
-        yield "sealed.missing", (sent.puts[docs] > known.deletes[docs]).all(), index
-        yield "missing.only_missing", (settled[index].puts[docs] <= sent.deletes[docs]).all(), index
+        sent = model.sent.through(record["end"])
+        yield "sealed.missing", (sent.puts[docs] > seals.must[docs]).all(), index
+        yield "missing.only_missing", (settled[index].puts[docs] <= seals.ever[docs]).all(), index
         if len(entries) < MISSING_PAGE:
             own = model.received[index].through(record["end"])
             elsewhere = np.maximum.reduce([settled[other].puts for other in INDEXES if other != index])
-            lacking = (elsewhere > sent.deletes) & (own.puts == 0)
+            lacking = (elsewhere > seals.ever) & (own.puts == 0)
             lacking[docs] = False
             yield "missing.complete", not lacking.any(), (index, np.flatnonzero(lacking)[:5])

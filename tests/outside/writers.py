@@ -6,7 +6,6 @@ import time
 from datetime import UTC, datetime
 
 from corpus import BUSY_EVERY, INDEXES, PREFIX, Change, Json, docket, name
-from model import FOREVER
 from run import Run, commits, hit_ids, numbers
 
 WRITERS_PER_INDEX = 2
@@ -31,7 +30,7 @@ class Writer:
 
     def follow(self) -> None:
         run = self.run
-        # This finds the cluster's clock, so that every batch has a watermark, without which no rule deletes.
+        # This finds the cluster's clock.
         self.save([])
         while not run.stop.wait(
             random.uniform(1, 4) if random.random() < 0.003 else random.uniform(0.05, 0.3)
@@ -103,9 +102,9 @@ def canary(run: Run, url: str) -> None:
 
 
 def make_rule(run: Run, body: Json, docs: list[int]) -> None:
-    sweep = next(run.serial)
+    act = next(run.serial)
     while True:
-        record = run.insist("rule", "POST", "/v1/seal-rules", body, docs=docs, sweep=sweep)
+        record = run.insist("rule", "POST", "/v1/seal-rules", body, docs=docs, act=act)
         if record["status"] != 200 or record["answer"]["rule"]["swept"]:
             return
         body = body | {"created": record["answer"]["rule"]["created"]}
@@ -123,7 +122,7 @@ def make_rules(run: Run) -> None:
         run.source.edit(docs[1])
         found = run.search(run.query() | {"filter": dockets, "receipt": True})
         time.sleep(random.uniform(0, 0.4))
-        run.source.sealed |= dict.fromkeys(docs, FOREVER)
+        run.source.ruled.update(docs)
         make_rule(run, {"filter": dockets}, docs)
         look_for(run, docs)
         run.source.edit(docs[2])
