@@ -68,7 +68,7 @@ class Story:
         self.decide(finding, 4)
 
     def withhold_arrival(self, finding: str) -> None:
-        """Under a rule, an edit moves the filing into the docket. Another takes it out, under that revision."""
+        """Under a rule, two edits of one revision move the filing into the docket and out again."""
         self.put(INDEXES, 1, 0)
         self.order({"forever": True})
         self.put(INDEXES[:1], 1, MISFILED)

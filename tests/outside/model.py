@@ -201,7 +201,7 @@ class Model:
             key: {index: self.first_puts(index, key) for index in INDEXES}
             for key in ("sent", "acknowledged", "commit", "commit_time")
         }
-        # Every text of a rule's `docs` matches it, so none is a hit from then on, even if its put has no answer yet.
+        # Every text of a rule's `docs` matches it, so none is a hit, even before its put has an answer.
         self.ruled_at = np.full(self.documents, math.inf)
         for *_, last in attempts(records, "rule").values():
             self.ruled_at[last["docs"]] = last["end"] if is_swept(last) else math.inf

@@ -113,7 +113,7 @@ class Run:
         if not filings or filings[0].get("only_vectors"):
             return False
         revision, is_sealed = filings[0]["revision"], finding == "sealed"
-        body = {"finding": "sealed" if is_sealed else "public", "looks": [filings[0]["look"]]}
+        body: Json = {"finding": "sealed" if is_sealed else "public", "looks": [filings[0]["look"]]}
         if is_sealed:
             self.source.sealed[doc] = revision
         notes = {"act": next(self.serial), "doc": doc, "finding": finding, "revision": revision}

@@ -33,7 +33,7 @@ def listing(record: Json, seals: Seals) -> Iterator[Verdict]:
 
 
 def settlement(record: Json, seals: Seals) -> Iterator[Verdict]:
-    """Only `public` is refused, and just if a rule has caught another text of that revision or a higher one."""
+    """Only `public` is refused, if a rule has caught another text of that revision or a higher one."""
     doc, is_refused = record["doc"], bool(record["answer"]["changed"])
     held = seals.model.received["keyword"].through(record["end"]).versions[doc]
     rivals = [

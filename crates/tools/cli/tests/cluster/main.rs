@@ -45,6 +45,7 @@ mod staleness;
 mod stored_lives;
 mod stored_past_seals;
 mod stored_seals;
+mod stored_veils;
 mod sweeps;
 mod upgrades;
 mod values;
