@@ -13,13 +13,13 @@ FINDINGS = ("public", "whole", "sealed")
 
 
 def amend(run: Run) -> None:
-    """Goes through every story with every finding, so that even a short run has them all."""
+    """Goes through every story with every finding, at least once, even if the load ends sooner."""
     plots = list(
         itertools.product((Story.withhold_past, Story.withhold_arrival, Story.withhold_present), FINDINGS)
     )
     random.shuffle(plots)
     for turn, (plot, finding) in enumerate(itertools.cycle(plots)):
-        if run.stop.wait(random.uniform(0, 0.5)):
+        if run.stop.wait(random.uniform(0, 0.5)) and (turn >= len(plots) or time.monotonic() > run.give_up):
             return
         if turn % 3 == 0:
             Story(run).correct()

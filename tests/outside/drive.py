@@ -146,7 +146,7 @@ def change(run: Run, once: Callable[[], None], rate: float) -> None:
 
 
 def catch_up(run: Run, writers: list[Writer]) -> None:
-    """Advances the watermarks until a staleness limit is met, which on a busy machine none may have been."""
+    """Advances the watermarks and widens a staleness limit until it is met, as none may have been so far."""
     fresh = {"max_staleness_ms": max(STALENESS_LIMITS_MS), "tolerate_missing": 100}
     while time.monotonic() < run.give_up:
         for writer in writers:
@@ -155,6 +155,7 @@ def catch_up(run: Run, writers: list[Writer]) -> None:
             writer.save([c for c in changes if c.doc not in run.source.ruled], time.monotonic())
         if run.search(run.query() | fresh | {"session": run.saved})["status"] == 200:
             return
+        fresh["max_staleness_ms"] *= 2
 
 
 def read_back(run: Run) -> None:

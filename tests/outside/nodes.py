@@ -28,6 +28,8 @@ RECOVERY_SECONDS = 120
 # Long enough that the status no longer shows what a node was before its fault.
 STATUS_SECONDS = 4
 KEYS = {"admin": "admin", "ann": "search", "bob": "search"}
+# Linux has all of 127/8, so each run has an address to itself, and takes no port that another has chosen.
+OWN_HOST = ".".join(["127", *(str(random.randrange(2, 255)) for _ in range(3))])
 
 
 def free_ports(host: str) -> list[int]:
@@ -47,7 +49,7 @@ class Layout:
     gateways: int = 2
     first_port: int | None = None
     # Not 127.0.0.1, where an outgoing connection may take the port of a node that is down.
-    host: str = "127.0.0.2"
+    host: str = OWN_HOST
     faketime: str | None = None
 
 

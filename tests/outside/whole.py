@@ -45,8 +45,6 @@ def play(name: str, place: int, options: argparse.Namespace) -> bool:
         "--followers",
         f"--seed={options.seed + place}",
     ]
-    # Each has a loopback address of its own, so that none takes a port which another has set aside.
-    words.append(f"--host=127.0.0.{2 + place}")
     words += [f"--first-port={options.first_port + place * PORTS}"] if options.first_port else []
     words += [f"--faketime={options.faketime}"] if options.faketime and name == "five-voters" else []
     steps = [[here / "faults.py", options.binary, folder, *words]]
