@@ -86,7 +86,7 @@ class Cluster(nodes.Cluster):
 
     def doubts(self):
         """The withheld filings, by id."""
-        listed = json.loads(self.client("seals", "doubts", "--json", quiet=True).stdout)
+        listed = json.loads(self.client("seals", "withheld", "--json", quiet=True).stdout)
         return {filing["id"]: filing for filing in listed["filings"]}
 
     def settle(self, *words, **options):
