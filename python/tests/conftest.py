@@ -1,4 +1,5 @@
 import os
+import random
 import shutil
 import socket
 import subprocess
@@ -13,8 +14,10 @@ MODEL = str((Path(__file__).parents[2] / "crates/tools/encoder/tests/models/sent
 
 
 def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+    """Linux has all of 127/8, so each gets a host of its own, where no other test can take its port."""
+    host = "127." + ".".join(str(random.randrange(2, 255)) for _ in range(3))
+    with socket.create_server((host, 0)) as listener:
+        return f"{host}:{listener.getsockname()[1]}"
 
 
 @contextmanager

@@ -6,7 +6,6 @@ leaves the trigger out.
 
 import contextlib
 import os
-import queue
 import signal
 import subprocess
 import sys
@@ -21,14 +20,10 @@ CHECKOUT = HERE.parents[1]
 PROGRAM = os.environ.get("TIDEMARK_PROGRAM", str(CHECKOUT / "target/debug/tidemark"))
 OPEN = sorted(f"open/{path.stem}" for path in HERE.glob("open/*.py"))
 FIXED = sorted(f"fixed/{path.stem}" for path in HERE.glob("fixed/*.py"))
-# `tidemark up` takes its ports from above 10,000.
-FIRST_PORT = int(os.environ.get("PORT_BASE", 5000))
-PORTS_EACH = 100
-PORT_BLOCKS = 48
 LONGEST_SECONDS = 240
 
 
-def run(name, port):
+def run(name):
     """The script's exit status, or None if it took too long, and what it printed."""
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
@@ -38,8 +33,6 @@ def run(name, port):
             "TIDEMARK": PROGRAM,
             "CHECKOUT": str(CHECKOUT),
             "TMPDIR": folder,
-            "PORT_BASE": str(port),
-            "CASE_PORTS": f"{port}-{port + PORTS_EACH - 1}",
             "PYTHONPATH": str(HERE / "lib"),
         }
         command = [sys.executable, HERE / f"{name}.py"]
@@ -62,19 +55,8 @@ def run(name, port):
 def runs(request):
     """The scripts mostly wait, so those that were chosen run side by side."""
     chosen = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
-    free = queue.SimpleQueue()
-    for block in range(PORT_BLOCKS):
-        free.put(FIRST_PORT + PORTS_EACH * block)
-
-    def run_on_free_ports(name):
-        port = free.get()
-        try:
-            return run(name, port)
-        finally:
-            free.put(port)
-
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 2)) as pool:
-        yield {name: pool.submit(run_on_free_ports, name) for name in chosen}
+        yield {name: pool.submit(run, name) for name in chosen}
 
 
 @pytest.mark.parametrize("name", FIXED)

@@ -2,7 +2,6 @@
 writer retries, and then redacts. The proxy's copy arrives last, and the redacted name is back. --control sends stamps."""
 
 import json
-import os
 import socket
 import threading
 import time
@@ -23,7 +22,7 @@ def main():
 
     c.load([dict(id="petition")], ("dense", "token"))
     proxy, release = (
-        socket.create_server(("127.0.0.1", int(os.environ.get("PORT_BASE", 7900)) + 9)),
+        socket.create_server(("127.0.0.1", 0)),
         threading.Event(),
     )
 
@@ -32,7 +31,7 @@ def main():
         while part := link.recv(65536):
             request += part
         release.wait(60)
-        with socket.create_connection(("127.0.0.1", int(c.gateways[0].http.split(":")[1])), 30) as onward:
+        with socket.create_connection(c.gateways[0].http.split(":"), 30) as onward:
             onward.sendall(request)
             print("the late copy gets", onward.recv(100).split(b"\r")[0].decode())
 

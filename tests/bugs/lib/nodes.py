@@ -1,4 +1,4 @@
-"""What the cases share that start separate nodes, from $TIDEMARK, on ports from $PORT_BASE up."""
+"""What the cases share that start separate nodes, from $TIDEMARK, on a loopback address of their own."""
 
 import array
 import atexit
@@ -16,7 +16,9 @@ import time
 from datetime import UTC, datetime
 
 BIN, INDEXES = os.environ["TIDEMARK"], ("keyword", "dense", "token")
-_ports = iter(range(int(os.environ.get("PORT_BASE", 7900)), 65535))
+# Linux has all of 127/8, so no other script can take this one's ports. They lie below those of outgoing connections.
+HOST = "127." + ".".join(str(2 + byte % 253) for byte in os.urandom(3))
+_ports = iter(range(7900, 32000))
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
 
 
@@ -35,8 +37,8 @@ def commits(answer):
 class Node:
     def __init__(self, role, name, folder):
         self.role, self.name, self.data, self.log = role, name, f"{folder}/{name}", f"{folder}/{name}.log"
-        self.address, self.child, self.extra = f"127.0.0.1:{next(_ports)}", None, []
-        self.http = f"127.0.0.1:{next(_ports)}" if role == "gateway" else None
+        self.address, self.child, self.extra = f"{HOST}:{next(_ports)}", None, []
+        self.http = f"{HOST}:{next(_ports)}" if role == "gateway" else None
 
     def start(self):
         with open(self.log, "a") as log:

@@ -2,7 +2,7 @@
 
 use std::{
     env, fs,
-    net::Ipv4Addr,
+    net::{Ipv4Addr, SocketAddrV4},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -42,6 +42,14 @@ pub struct Args {
 pub const SHAPE: Shape =
     Shape { host: std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), log_nodes: 3, gateways: MAX_GATEWAYS };
 
+impl Args {
+    /// New nodes share the API's loopback address, so a cluster on 127.0.0.2 can't take the ports of one on 127.0.0.1.
+    fn shape(&self) -> Shape {
+        let api = self.http.first().and_then(|it| it.parse::<SocketAddrV4>().ok()).map(|it| *it.ip());
+        api.filter(Ipv4Addr::is_loopback).map_or(SHAPE, |host| Shape { host: host.into(), ..SHAPE })
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
     ensure!(args.http.len() <= MAX_GATEWAYS, "--http takes at most {MAX_GATEWAYS} addresses");
     let roles = args.roles.request()?;
@@ -52,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(args.shards <= Some(MAX_SHARDS), "`up` starts at most {MAX_SHARDS} shards");
     let mut layout = layout(&args).await?;
     if let Some(shards) = args.shards {
-        layout.grow_to(SHAPE, shards)?;
+        layout.grow_to(args.shape(), shards)?;
         layout.save(&args.dir)?;
         crate::client::output::note(format_args!("Admin commands take --join {}", layout.seeds()));
     }
@@ -82,7 +90,7 @@ async fn layout(args: &Args) -> Result<Layout> {
     let settings = args.settings.over(&settings::LOCAL).await?;
     let shards = usize::from(settings.partitions) * usize::from(settings.replicas);
     ensure!(shards <= MAX_SHARDS, "that is {shards} shard processes; `up` starts at most {MAX_SHARDS}");
-    let layout = Layout::new(SHAPE, settings)?;
+    let layout = Layout::new(args.shape(), settings)?;
     layout.save(&args.dir)?;
     Ok(layout)
 }

@@ -100,10 +100,19 @@ async fn a_read_that_passes_its_limit_while_it_is_encoded_is_refused() {
         let ops = Vec::from_iter(names(first..first + 30).into_iter().map(put));
         cluster.try_write("token", json!({"ops": ops, "wait": "searchable"})).await.unwrap();
     }
-    let read = json!({"ids": names(0..300), "max_staleness_ms": 400});
+    // The limit must run out during the encoding, and when that is depends on the machine. So each try moves it closer.
+    let mut limit_ms = 400;
     eventually("the encoding takes a read past its limit", async || {
-        let refused = cluster.post("/v1/indexes/token/read", read.clone()).await.err()?;
-        format!("{refused:?}").contains("large answer").then(|| refused.assert(503, "too_stale", "token"))
+        let read = json!({"ids": names(0..300), "max_staleness_ms": limit_ms});
+        match cluster.post("/v1/indexes/token/read", read).await {
+            Err(refused) if format!("{refused:?}").contains("large answer") => {
+                refused.assert(503, "too_stale", "token");
+                return Some(());
+            }
+            Err(_) => limit_ms += limit_ms / 3,
+            Ok(_) => limit_ms -= limit_ms / 4,
+        }
+        None
     })
     .await;
 }
