@@ -1,12 +1,13 @@
-//! What a keyword record says of single filings, besides their deletes and veils.
+//! What a keyword record says of single filings, besides their deletes.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{DocKey, Doubt, Sealing, Settled, VectorMark, record::Delete};
 
-/// Like a veil, it is noted ahead of its commit's puts, and is never withdrawn. Part of the stored format.
+/// Like a delete, it is noted ahead of its commit's puts, and is never withdrawn. Part of the stored format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FilingFact {
+    /// Only 0.5.0 made any.
     VectorMark(VectorMark),
     Doubt(Box<Doubt>),
     Settled(Settled),

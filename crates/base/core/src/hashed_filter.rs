@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::{Condition, Filter, MatchedValues, Scalar, spelling::DAY_BYTES};
+use crate::{Condition, Filter, Scalar, spelling::DAY_BYTES};
 
 /// Of a field's name and one spelled value. Part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,21 +21,6 @@ impl ValueHash {
     /// begins with a space.
     fn of_bare_day(field: &str, day: &str) -> Self {
         Self::of(field, &format!(" {day}"))
-    }
-
-    /// For each condition of the filter, a value of the fields that meets it.
-    pub(crate) fn meeting(
-        filter: &Filter,
-        fields: &Map<String, Value>,
-    ) -> impl Iterator<Item = Option<Self>> {
-        filter.0.iter().map(|(field, condition)| {
-            let values = Scalar::all_of(fields.get(field)?);
-            let value = condition.met_by(&values)?;
-            let has_time = |time| condition.met_by(&[Scalar::Text(value.spelled() + time)]).is_some();
-            let has_all_times = || ["T00:00:00+14:00", "T23:59:59.999999999-12:00"].into_iter().all(has_time);
-            let hash = if value.is_day() && !has_all_times() { Self::of_bare_day } else { Self::of };
-            Some(hash(field, &value.spelled()))
-        })
     }
 
     /// Every value by which a filter finds these fields.
@@ -83,19 +68,10 @@ impl HashedFilter {
         &self.ranges
     }
 
-    /// The values by which the fields match, if they do. `hashes` are those of `fields`.
-    pub fn matched_values(
-        &self,
-        fields: &Map<String, Value>,
-        hashes: &BTreeSet<ValueHash>,
-    ) -> Option<MatchedValues> {
-        let listed = self.lists.iter().map(|list| list.iter().copied().find(|hash| hashes.contains(hash)));
-        listed.chain(ValueHash::meeting(&self.ranges, fields)).collect()
-    }
-
-    pub fn matches_json(&self, fields: &str) -> bool {
-        let fields = Filter::read_fields(fields);
-        self.matched_values(&fields, &ValueHash::all_of(&fields)).is_some()
+    /// `hashes` are those of `fields`.
+    pub fn matches(&self, fields: &Map<String, Value>, hashes: &BTreeSet<ValueHash>) -> bool {
+        self.lists.iter().all(|list| list.iter().any(|hash| hashes.contains(hash)))
+            && self.ranges.matches(fields)
     }
 }
 
@@ -136,8 +112,7 @@ mod tests {
             for (docket, court) in values.iter().flat_map(|docket| [(docket, "ca1"), (docket, "ca2")]) {
                 let fields = json!({"docket": docket, "court": court, "other": ["26-77", "ca1"]});
                 let fields = fields.as_object().unwrap();
-                let found =
-                    HashedFilter::of(&filter).matched_values(fields, &ValueHash::all_of(fields)).is_some();
+                let found = HashedFilter::of(&filter).matches(fields, &ValueHash::all_of(fields));
                 assert_eq!(found, filter.matches(fields), "{fields:?} {filter:?}");
             }
         }

@@ -24,7 +24,6 @@ pub mod spelling;
 pub mod stored;
 mod time;
 mod token_bits;
-pub mod unstored;
 mod upgrade;
 mod vector_mark;
 mod veil;
@@ -51,7 +50,7 @@ pub use rounding::round_to_bytes;
 pub use time::{InvalidTime, Timestamp};
 pub use token_bits::{InvalidTokenBits, Levels, Rotation, TokenBits};
 pub use vector_mark::{MarkKind, VectorMark};
-pub use veil::{MatchedValues, Seals, Veil};
+pub use veil::Veil;
 pub use view::View;
 pub use waiver::Waiver;
 

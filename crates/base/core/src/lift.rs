@@ -19,7 +19,7 @@ use crate::{Commit, PutStamp};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lift {
     /// The numbers that the index really used before the step, as clients see them. Those that it stepped over are left
-    /// alone, since a lost history's stamp can come again in a veil or a handover.
+    /// alone, since a lost history's stamp can come again in a handover.
     pub(crate) commits: Vec<Range<Commit>>,
     pub(crate) step: u64,
 }

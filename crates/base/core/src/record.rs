@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Commit, CommitStamp, DocKey, FilingFact, PutStamp, PutVersion, Revision, Veil};
 
-/// One commit of one index. Puts travel apart, in batches; deletes and veils are all here.
+/// One commit of one index. Puts travel apart, in batches; deletes and facts are all here.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Record {
     pub stamp: CommitStamp,
@@ -15,9 +15,9 @@ pub struct Record {
     /// In order: of two puts with one version, the later wins.
     pub batches: Vec<BatchRef>,
     pub deletes: Vec<Delete>,
-    /// Only the keyword index has any.
+    /// Only the keyword index of 0.4.0 and 0.5.0 has any.
     pub veils: Vec<Veil>,
-    /// Likewise. They count after the veils, in this order.
+    /// Only the keyword index has any. They count in this order.
     pub facts: Vec<FilingFact>,
     /// From this commit on, older ones than `floor` need not be readable unless they are held.
     pub floor: Commit,

@@ -56,7 +56,7 @@ impl Orders {
     ) -> Vec<Doubt> {
         let standing = self.standing.matches(row.fields).into_iter();
         let mut catchers = Vec::from_iter(standing.map(|(it, is_alike)| self.standing.catcher(it, is_alike)));
-        let ended = self.ended.matching(row.fields).into_iter().map(|(it, _)| it).filter(|it| binds(it));
+        let ended = self.ended.matching(row.fields).into_iter().filter(|it| binds(it));
         catchers.extend(ended.map(|it| Catcher { cause: Cause::Rule(it.id.into()), through: it.through }));
         if catchers.is_empty() {
             return Vec::new();

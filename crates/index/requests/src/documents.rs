@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, Revision, Settled, Veil, View,
+    Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, Revision, Settled, View,
 };
 use tidemark_text::{Query, Snippet};
 use tidemark_vector::Vectors;
@@ -62,14 +62,8 @@ pub struct Standing {
     /// The same for each index by itself.
     pub deleted: PerIndex<Revision>,
     pub held: PerIndex<Option<Revision>>,
-    /// The commit of each put that is held, or 0.
-    pub born: Commits,
     /// The stamp of each put that is held, or 0.
     pub stamps: PerIndex<PutStamp>,
-    /// The document's veils as of the view's seals, less those whose revision the keyword index has deleted.
-    pub veils: Vec<Veil>,
-    /// A veil covers the keyword put that is held, and no delete does.
-    pub is_veiled: bool,
     /// The doubts that hide it in the view, oldest first, less those whose revisions are all deleted.
     pub doubts: Vec<Doubt>,
     /// Its settlements through the view's keyword commit, unless it is deleted for ever.
@@ -80,12 +74,6 @@ impl Standing {
     /// The oldest doubt that hides this revision.
     pub fn doubt_over(&self, revision: Revision) -> Option<&Doubt> {
         self.doubts.iter().find(|doubt| revision <= doubt.through)
-    }
-
-    /// Whether a draft that the filing's `veil` hides would be shown, if it were sent again with a new stamp.
-    pub fn may_show_draft(&self, veil: &Veil) -> bool {
-        let revision = veil.version.revision;
-        veil.rests_on_stamps() && self.sealed < revision && self.held.keyword <= Some(revision)
     }
 }
 

@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Digest, DocKey, Doubt, PutVersion, View};
 
-/// Lists, by key, the documents with a doubt that binds the view and reaches above their deletes.
+/// Lists, by key, the documents of which the view holds a row that a doubt withholds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDoubts {
     pub view: View,
-    /// If given, no other document is listed.
+    /// If given, these are listed instead if they have a doubt that reaches above their deletes, with or without a row.
     pub keys: Option<Vec<DocKey>>,
     pub after: Option<DocKey>,
     pub limit: u32,
@@ -22,6 +22,4 @@ pub struct InDoubt {
     pub doubts: Vec<Doubt>,
     /// The keyword put that is held, unless it is sealed.
     pub text: Option<(PutVersion, Digest)>,
-    /// A keyword put must pass this version to change anything.
-    pub to_beat: PutVersion,
 }

@@ -53,7 +53,7 @@ pub struct Removal {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Removals {
     pub rows: Vec<Removal>,
-    /// A restore names rows that the old cluster had held, and that it does not bring. Each acts as if it were put and then removed.
+    /// Their restores named rows that the old cluster had held, and that they did not bring. Each acts as if it were put and then removed.
     #[serde(deserialize_with = "or_default")]
     pub are_restored: bool,
 }
@@ -61,10 +61,6 @@ pub struct Removals {
 impl Removals {
     /// Every directive begins with its version less one.
     const LEAD: u32 = 4;
-
-    pub fn restored(rows: Vec<Removal>) -> Self {
-        Self { rows, are_restored: true }
-    }
 
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(&(Self::LEAD, self)).expect("writing to memory cannot fail").into()

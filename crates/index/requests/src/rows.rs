@@ -1,25 +1,20 @@
-//! Keyword rows with their digests, by which two clusters compare what they show.
+//! Keyword rows with their digests, for the rules that are known only by hashes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Digest, DocKey, HashedFilter, PutVersion, View};
 
-/// Lists, by key, the keyword rows that no delete or veil covers. Doubts make no difference.
+/// Lists the unsealed keyword rows of those of the next `limit` documents that have one which a filter matches. Doubts make
+/// no difference.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListRows {
     pub view: View,
     /// A replaced row is listed if a kept or held commit from this one on can show it.
     pub from: Commit,
-    pub of: RowsOf,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum RowsOf {
-    /// In ascending order.
-    Keys(Vec<DocKey>),
-    /// Those of the next `limit` documents that have such a row which one of the filters matches.
-    Matches { filters: Vec<Arc<HashedFilter>>, after: Option<DocKey>, limit: u32 },
+    pub filters: Vec<Arc<HashedFilter>>,
+    pub after: Option<DocKey>,
+    pub limit: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -43,8 +38,4 @@ pub struct ReadableRow {
     /// A JSON object.
     pub fields: String,
     pub digest: Digest,
-    /// The other contents that its revision had before it, if they are known.
-    pub drafts: Option<BTreeSet<Digest>>,
-    /// No later put has replaced it.
-    pub is_held: bool,
 }

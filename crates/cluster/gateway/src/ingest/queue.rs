@@ -219,7 +219,6 @@ fn join<'a>(
         all.puts.extend(part.puts);
         all.text_bytes += part.text_bytes;
         all.deletes.extend(part.deletes);
-        all.veils.extend(part.veils);
         all.facts.extend(part.facts);
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);

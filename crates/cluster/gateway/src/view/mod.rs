@@ -6,7 +6,6 @@ mod documents;
 mod early_holds;
 mod pin;
 mod stages;
-mod vector_marks;
 mod views;
 mod wanted;
 

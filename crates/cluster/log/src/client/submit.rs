@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidemark_core::{
-    CommitStamp, FilingFact, Index, Timestamp, Veil,
+    CommitStamp, FilingFact, Index, Timestamp,
     record::{BatchId, BatchRef, Delete, Put},
 };
 use tidemark_env::warn_if_slow;
@@ -31,7 +31,6 @@ pub struct Submission {
     pub directives: Vec<Bytes>,
     pub deletes: Vec<Delete>,
     /// Only the keyword index takes any.
-    pub veils: Vec<Veil>,
     /// Likewise.
     pub facts: Vec<FilingFact>,
     /// Writers' names, each with its `complete_through`.
@@ -73,7 +72,6 @@ impl LogClient {
             text_bytes,
             directives,
             deletes,
-            veils,
             facts,
             watermarks,
             leads,
@@ -86,7 +84,7 @@ impl LogClient {
         let id = self.env.random_id();
         let expires = self.expiry(index, last_commit, deadline).await?;
         let marks = puts.iter().map(PutMark::of).collect();
-        let screening = Screening { version: screened, veils, facts };
+        let screening = Screening { version: screened, veils: Vec::new(), facts };
         let mut write =
             Write { text_bytes: text_bytes as u64, deletes, watermarks, screening, ..Write::default() };
         let mut stored = None;

@@ -17,7 +17,7 @@ const GENERATION_DOCUMENTS: usize = 400_000;
 struct Winner {
     /// Its stamp is [`PutStamp::MAX`] if the whole revision is sealed.
     version: PutVersion,
-    /// A veil has none, since its put need not have been stored.
+    /// A delete has none.
     hash: [u8; 8],
     commit: Commit,
 }
@@ -76,9 +76,8 @@ impl Winners {
         }
         self.newest = commit;
         for (write, puts) in writes {
-            let veils = write.screening.veils.iter().map(|veil| (veil.key, veil.covers_below()));
             let deletes = write.deletes.iter().map(|it| (it.key, PutVersion::whole(it.revision)));
-            let seals = veils.chain(deletes).map(|(key, version)| PutMark { key, version, hash: NO_HASH });
+            let seals = deletes.map(|(key, version)| PutMark { key, version, hash: NO_HASH });
             for PutMark { key, version, hash } in puts.iter().copied().chain(seals) {
                 // Within one commit, the last of equal puts counts.
                 let follows =

@@ -154,9 +154,7 @@ impl Store {
                     sealed: document.sealed(&view.seals),
                     deleted: PerIndex::from_fn(|index| document.deleted(index, view.seals[index])),
                     held: held.map(|version| version.map(|it| it.revision())),
-                    born: held.map(|version| version.map(|it| it.born()).unwrap_or_default()),
                     stamps: held.map(|version| version.map(|it| it.stamp).unwrap_or_default()),
-                    ..Standing::default()
                 }
             };
             let look_up = |&key| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{Commit, Commits, Digest, FilingFact, Index, PerIndex, PutVersion, View};
+use tidemark_core::{Commit, Commits, Digest, FilingFact, Index, PerIndex, View};
 use tidemark_requests::{CountWithheld, InDoubt, ListDoubts, ReadError, WithheldCount};
 
 use crate::{
@@ -109,13 +109,11 @@ impl Reader<'_> {
         let document = self.documents.table.lock(ordinal);
         let sealed = document.sealed(&self.view.seals);
         let doubts = Vec::from_iter(document.doubts_above(&self.view, sealed).map(|it| it.1.clone()));
-        let held = document.held(Index::Keyword, self.view.at.keyword).map(Version::put_version);
         let mut listed = InDoubt {
             key: document.key,
             id: doubts.iter().find_map(|doubt| doubt.id.clone()),
             doubts,
             text: None,
-            to_beat: held.unwrap_or_default().max(PutVersion::whole(sealed)),
         };
         let text = document.kept(&self.view).keyword.map(|it| (it.born(), it.put_version()));
         let vector = [Index::Dense, Index::Token]

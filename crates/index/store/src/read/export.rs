@@ -1,9 +1,9 @@
 //! One index at one commit, in pages for a backup. They go by key, so any replica can serve the next one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, View,
+    Commit, Commits, DocKey, Index, PerIndex, PutStamp, View,
     record::{Delete, Put},
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
@@ -88,21 +88,14 @@ impl Store {
             let document = table.lock(ordinal);
             let held = document.held(index, at);
             let deleted_revision = document.tombstone_at(index, at).map(|tombstone| tombstone.revision.get());
-            let is_above_held = |&version: &PutVersion| held.is_none_or(|held| held.put_version() < version);
-            let removed = document.highest_removed(index, at).filter(is_above_held);
             let mut stocked =
-                Stocked { key, is_held: held.is_some(), deleted_revision, removed, ..Stocked::default() };
+                Stocked { key, is_held: held.is_some(), deleted_revision, ..Stocked::default() };
             if index == Index::Keyword {
                 let commits = Commits::from_fn(|_| at);
                 let doubts =
                     document.doubts_above(&View { at: commits, seals: commits }, document.deleted(index, at));
                 stocked.doubts = doubts.map(|it| it.1.clone()).collect();
                 stocked.settled = document.settlements(at).iter().map(|it| it.1).collect();
-                let settled = BTreeSet::from_iter(stocked.settled.iter().map(|it| it.nonce));
-                let before_settlements = View { at: Commits::default(), seals: commits };
-                let raised = document.doubts_above(&before_settlements, document.deleted(index, at));
-                let ended = raised.filter(|it| settled.contains(&it.1.nonce));
-                stocked.ended_doubts = ended.map(|it| Doubt { id: None, ..it.1.clone() }).collect();
             }
             if document.key == key && stocked != (Stocked { key, ..Stocked::default() }) {
                 page.add(stocked);

@@ -1,4 +1,4 @@
-//! Keyword rows with their digests, for an export or an import of seals.
+//! Keyword rows with their digests, for the rules that are known only by hashes.
 //!
 //! A hashed filter does not even name its fields, so no dictionary can answer it. Every row's fields are read instead.
 
@@ -8,7 +8,7 @@ use std::{
 };
 
 use tidemark_core::{Commit, Digest, DocKey, Filter, HashedFilter, Index, ValueHash};
-use tidemark_requests::{FilingRows, ListRows, ListedRows, ReadError, ReadableRow, RowsOf};
+use tidemark_requests::{FilingRows, ListRows, ListedRows, ReadError, ReadableRow};
 
 use crate::{
     Store,
@@ -50,26 +50,22 @@ impl<'a> Filters<'a> {
         let fields = Filter::read_fields(json);
         let hashes = ValueHash::all_of(&fields);
         let listed = hashes.iter().filter_map(|hash| self.by_value.get(hash)).flatten();
-        listed.chain(&self.only_ranges).any(|filter| filter.matched_values(&fields, &hashes).is_some())
+        listed.chain(&self.only_ranges).any(|filter| filter.matches(&fields, &hashes))
     }
 }
 
 impl Store {
     pub fn list_rows(&self, request: &ListRows, stop: &dyn Fn() -> bool) -> Result<ListedRows, ReadError> {
         self.with_view(request.view, |reader| {
-            let mut page = ListedRows::default();
-            let (keys, filters) = match &request.of {
-                RowsOf::Keys(keys) => (keys.clone(), None),
-                RowsOf::Matches { filters, after, limit } => {
-                    let keys = reader.next_keys(*after, *limit as usize, stop)?;
-                    page.last = keys.last().copied().filter(|_| keys.len() == *limit as usize);
-                    (keys, Some(Filters::new(filters)))
-                }
-            };
+            let limit = request.limit as usize;
+            let (keys, filters) =
+                (reader.next_keys(request.after, limit, stop)?, Filters::new(&request.filters));
+            let last = keys.last().copied().filter(|_| keys.len() == limit);
+            let mut page = ListedRows { filings: Vec::new(), last };
             let mut bytes = 0;
             for key in keys {
                 check(stop)?;
-                page.filings.extend(reader.readable_rows(key, request.from, filters.as_ref(), &mut bytes));
+                page.filings.extend(reader.readable_rows(key, request.from, &filters, &mut bytes));
                 if bytes >= PAGE_BYTES {
                     page.last = Some(key);
                     break;
@@ -109,7 +105,7 @@ impl Reader<'_> {
         &self,
         key: DocKey,
         from: Commit,
-        filters: Option<&Filters>,
+        filters: &Filters,
         bytes: &mut usize,
     ) -> Option<FilingRows> {
         let (at, seals) = (self.view.at.keyword, &self.view.seals);
@@ -128,14 +124,12 @@ impl Reader<'_> {
             is_readable.then_some((version, segment, row, segment.format.text.fields(row)))
         }));
         *bytes += rows.iter().map(|(.., fields)| fields.len()).sum::<usize>();
-        let &(_, segment, row, _) =
-            rows.iter().find(|(.., fields)| filters.is_none_or(|it| it.any_matches(fields)))?;
+        let &(_, segment, row, _) = rows.iter().find(|(.., fields)| filters.any_matches(fields))?;
         let id = segment.catalog.id(row).to_owned();
         let described = rows.into_iter().map(|(version, segment, row, fields)| {
             let text = segment.format.text.text(row);
             *bytes += id.len() + text.len();
-            let (digest, is_held) = (Digest::of(&text, fields), at < segment.died(row));
-            ReadableRow { version, fields: fields.into(), digest, drafts: None, is_held }
+            ReadableRow { version, fields: fields.into(), digest: Digest::of(&text, fields) }
         });
         Some(FilingRows { key, rows: described.collect(), id })
     }

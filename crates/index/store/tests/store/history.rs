@@ -177,7 +177,7 @@ impl History {
             } else if let Op::Remove(removal) = op {
                 changes.directives.push(Removals { rows: vec![removal], are_restored: false }.encode());
             } else if let Op::RestoreRemoval(removal) = op {
-                changes.directives.push(Removals::restored(vec![removal]).encode());
+                changes.directives.push(Removals { rows: vec![removal], are_restored: true }.encode());
             }
         }
         self.commits[index].push((record, changes));

@@ -226,27 +226,6 @@ impl Model {
         }
     }
 
-    /// Checks the removals that a backup would copy.
-    fn check_removals(&self, store: &Store, view: View, index: Index) {
-        let request = Inventory { index, at: view.at[index], after: None, limit: self.documents };
-        let inventory = store.inventory(&request, &|| false).unwrap();
-        let state = self.at(view, index);
-        for document in 0..self.documents {
-            let expected = state.highest_removed(document).filter(|&version| {
-                Some(version) > state.held.get(&document).map(Held::version)
-                    && Some(&version.revision.0) > state.deleted.get(&document)
-            });
-            let key = key(document);
-            let listed = inventory.iter().find(|it| it.key == key).and_then(|it| it.removed);
-            // A restored removal counts from the birth of vectors that it lets in. No cluster reads the commits in between.
-            let came_later = listed.map(|version| Removal { key, version }).is_some_and(|removal| {
-                state.held.get(&document).is_some_and(|held| fills_a_lack(index, held.version(), &removal))
-                    && self.states[index].last().unwrap().removed[state.removed.len()..].contains(&removal)
-            });
-            assert!(listed == expected || listed > expected && came_later, "{listed:?} is not {expected:?}");
-        }
-    }
-
     /// Checks a search that is deep and exact enough to return every document that it may.
     pub fn check_search(&self, store: &Store, view: View, search: &Search) {
         let search =
@@ -419,7 +398,6 @@ impl Model {
         let listed = store.list(&request, &|| false).unwrap();
         let keys = Vec::from_iter((0..self.documents).map(key));
         let standings = store.standings(&GetStandings { view, keys }).unwrap();
-        Index::ALL.into_iter().for_each(|index| self.check_removals(store, view, index));
         for (document, standing) in (0..).zip(standings) {
             let shown = self.unsealed(view, document).keyword;
             let found = listed.iter().find(|it| it.key == key(document));

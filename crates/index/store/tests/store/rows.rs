@@ -1,7 +1,7 @@
-//! The rows that an import of seals compares with another cluster's.
+//! The rows that a rule matches, if only hashes of its values are known.
 
 use tidemark_core::{Commit, Digest, HashedFilter, Index};
-use tidemark_requests::{ListRows, RowsOf};
+use tidemark_requests::ListRows;
 
 use crate::{
     history::{Filing, Op, key, of_court},
@@ -24,19 +24,21 @@ fn a_hashed_filter_finds_the_unsealed_rows_that_can_still_be_read_in_pages_of_an
     history.expire();
     history.feed(&store);
 
-    let row = |court, is_held| (Digest::of(&in_court(court).text, &in_court(court).fields()), is_held);
-    let mut expected = [(key(held), vec![row(99, false), row(1, true)]), (key(stays), vec![row(99, true)])];
+    let row = |court| Digest::of(&in_court(court).text, &in_court(court).fields());
+    let mut expected = [(key(held), vec![row(99), row(1)]), (key(stays), vec![row(99)])];
     expected.sort();
     for limit in [1, 7, 100] {
         let (mut found, mut after) = (Vec::new(), None);
         loop {
-            let of = RowsOf::Matches { filters: vec![HashedFilter::of(&of_court(99)).into()], after, limit };
+            let filters = vec![HashedFilter::of(&of_court(99)).into()];
             let page = store
-                .list_rows(&ListRows { view: history.view(), from: Commit::ZERO, of }, &|| false)
+                .list_rows(
+                    &ListRows { view: history.view(), from: Commit::ZERO, filters, after, limit },
+                    &|| false,
+                )
                 .unwrap();
             for filing in page.filings {
-                found
-                    .push((filing.key, Vec::from_iter(filing.rows.iter().map(|it| (it.digest, it.is_held)))));
+                found.push((filing.key, Vec::from_iter(filing.rows.iter().map(|it| it.digest))));
             }
             after = page.last;
             if after.is_none() {

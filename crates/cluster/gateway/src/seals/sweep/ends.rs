@@ -11,7 +11,7 @@ use tidemark_log::Submission;
 use tidemark_seals::{EndedOrders, OrderChange, OrderId, Orders, Row};
 use tidemark_wire::{
     seals::Position,
-    shard::{FilingRows, ListRows, RowsOf},
+    shard::{FilingRows, ListRows},
 };
 use tokio::{
     sync::Mutex,
@@ -114,8 +114,8 @@ impl Services {
         let found = self.views.pinned(&wanted, |pin| async move {
             let (view, from) = (pin.view().await?, pin.first_readable().await?);
             let (partition, slots) = pin.partition_with(slot);
-            let of = RowsOf::Matches { filters: filters.to_vec(), after, limit: SCANNED_AT_ONCE };
-            let page = pin.ask(partition, &ListRows { view, from, of }).await?;
+            let call = ListRows { view, from, filters: filters.to_vec(), after, limit: SCANNED_AT_ONCE };
+            let page = pin.ask(partition, &call).await?;
             Ok((page.filings, Position::next(page.last, slots.end)))
         });
         found.await
