@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use crate::{List, Mark, Places, Slot, TermId, spans::Span, words::MAX_PRINTED_WORDS};
+use crate::{Demand, List, Mark, Places, Slot, TermId, spans::Span, words::MAX_PRINTED_WORDS};
 
 /// The most positions from the end of a word to the next. A running header, a rejoined word, a footnote's number and
 /// two editions' page marks may all stand between.
@@ -171,29 +171,58 @@ impl Interruptions {
     }
 
     /// Where a run of terms is found: anywhere, or as the continuation of `before`.
-    fn run(
+    fn run(&self, before: Option<&[Span]>, terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
+        self.run_as_demanded(before, terms, &[], false, places)
+    }
+
+    /// The same for one of a slot's spellings.
+    fn spelled(
+        &self,
+        before: Option<&[Span]>,
+        slot: &Slot,
+        spelling: usize,
+        places: &mut impl Places,
+    ) -> Vec<Span> {
+        let (terms, demands) =
+            (&slot.spellings[spelling], if spelling == 0 { &slot.demands[..] } else { &[] });
+        let (Some(mark), Some(before)) = (slot.leaps_to, before) else {
+            return self.run_as_demanded(before, terms, demands, slot.is_page, places);
+        };
+        let found = self.run(None, terms, places);
+        let marked = places.marked(mark);
+        let leap = |span: &Span| {
+            let last = *marked.get(marked.partition_point(|&at| at <= span.last))?;
+            found.binary_search_by_key(&last, |it| it.last).is_ok().then_some(Span { last, ..*span })
+        };
+        before.iter().filter_map(leap).collect()
+    }
+
+    fn run_as_demanded(
         &self,
         before: Option<&[Span]>,
         terms: &[TermId],
+        demands: &[Demand],
         is_page: bool,
         places: &mut impl Places,
     ) -> Vec<Span> {
-        let (mut spans, rest) = match (before, terms) {
-            (Some(before), _) => (before.to_vec(), terms),
+        let (mut spans, read) = match (before, terms) {
+            (Some(before), _) => (before.to_vec(), 0),
             (None, []) => return Vec::new(),
-            (None, [first, rest @ ..]) => {
+            (None, [first, ..]) => {
                 let mut spans = Vec::from_iter(places.positions(*first).iter().map(|&at| self.cover(at)));
                 if !self.rejoined.is_empty() || !self.parted.is_empty() {
                     order_by_ends(&mut spans);
                 }
-                (spans, rest)
+                keep_as_demanded(&mut spans, demands.first(), places);
+                (spans, 1)
             }
         };
-        for &term in rest {
+        for (place, &term) in terms.iter().enumerate().skip(read) {
             if spans.is_empty() {
                 break;
             }
             self.extend(&mut spans, places.positions(term), is_page);
+            keep_as_demanded(&mut spans, demands.get(place), places);
         }
         spans
     }
@@ -203,12 +232,12 @@ impl Interruptions {
         let is_start = before.is_none();
         for (index, slot) in slots.iter().enumerate() {
             let mut spans = Vec::new();
-            for spelling in &slot.spellings {
+            for (number, spelling) in slot.spellings.iter().enumerate() {
                 // A reporter has many spellings, and a filing seldom has the words of more than one.
                 if !spelling.iter().rev().all(|&term| places.has(term)) {
                     continue;
                 }
-                spans.extend(self.run(before.as_deref(), spelling, slot.is_page, places));
+                spans.extend(self.spelled(before.as_deref(), slot, number, places));
                 order_by_ends(&mut spans);
             }
             if let (Some(sign), Some(before)) = (slot.sign, &before) {
@@ -221,8 +250,8 @@ impl Interruptions {
             }
             // The phrase may also begin with this slot, after the sign that stands for the first.
             if let Some(sign) = slots[0].sign.filter(|_| index == 1 && is_start) {
-                for spelling in &slot.spellings {
-                    let alone = self.run(None, spelling, false, places);
+                for spelling in 0..slot.spellings.len() {
+                    let alone = self.spelled(None, slot, spelling, places);
                     for mark in [sign].into_iter().chain(slots[0].list.map(|list| list.marks()[1])) {
                         let marked = places.marked(mark);
                         spans.extend(alone.iter().filter(|span| marked.binary_search(&span.first).is_ok()));
@@ -230,7 +259,7 @@ impl Interruptions {
                 }
                 order_by_ends(&mut spans);
             }
-            if let Some(mark) = slot.not_before {
+            if let Some(mark) = slot.not_before.filter(|_| !spans.is_empty()) {
                 let marked = places.marked(mark);
                 spans.retain(|span| marked.binary_search(&(span.last + 1)).is_err());
             }
@@ -260,6 +289,16 @@ impl Interruptions {
             spans.extend(members.map(|&at| Span { last: at - 1, ..span }));
         }
         order_by_ends(spans);
+    }
+}
+
+/// Keeps the spans whose last word meets the demand.
+fn keep_as_demanded(spans: &mut Vec<Span>, demand: Option<&Demand>, places: &mut impl Places) {
+    for (mark, is_needed) in demand.into_iter().flat_map(|demand| demand.iter()) {
+        if !spans.is_empty() {
+            let marked = places.marked(mark);
+            spans.retain(|span| marked.binary_search(&span.last).is_ok() == is_needed);
+        }
     }
 }
 
@@ -294,7 +333,7 @@ fn any_lot(mut spans: &[Span], mut goes_on: impl FnMut(&[Span]) -> bool) -> bool
 
 /// Where the terms stand side by side, in order.
 pub(crate) fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
-    let mut spans = Interruptions::of(places).run(None, terms, false, places);
+    let mut spans = Interruptions::of(places).run(None, terms, places);
     spans.sort();
     spans
 }
@@ -302,8 +341,8 @@ pub(crate) fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Sp
 pub(crate) fn has_phrase(terms: &[TermId], places: &mut impl Places) -> bool {
     let interruptions = Interruptions::of(places);
     let (opening, rest) = terms.split_at(OPENING.min(terms.len()));
-    let openings = interruptions.run(None, opening, false, places);
-    any_lot(&openings, |lot| !interruptions.run(Some(lot), rest, false, places).is_empty())
+    let openings = interruptions.run(None, opening, places);
+    any_lot(&openings, |lot| !interruptions.run(Some(lot), rest, places).is_empty())
 }
 
 /// Where the slots are filled one after another, in order. The first is empty only as a sign, and the last has no sign.

@@ -186,13 +186,11 @@ fn an_operator_that_would_pass_for_prose_is_refused() {
     assert!(Query::parse("\"42 U.S.C. § 2000e!\"", Syntax::Legal).unwrap().matches("42 U.S.C. § 2000e-2"));
 }
 
-/// `20-54` may be one section or a range of them.
 #[test]
-#[should_panic(expected = "the other reading is taken")]
 fn a_hyphenated_section_is_told_from_a_range() {
     let finds = |(query, text)| Query::parse(query, Syntax::Legal).unwrap().matches(text);
     let found = [("§ 54", "under § 20-54 it"), ("§ 3", "see §§ 1-5, 7-9 of it")].map(finds);
-    assert_eq!(found, [false, true], "the other reading is taken");
+    assert_eq!(found, [false, true]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Words, their offsets, and where sentences and paragraphs end. The cases in `printed.jsonl` are model-written.
+//! Words, their offsets, and where sentences and paragraphs end. The cases in `printed.jsonl` and `whole.jsonl` are model-written.
 
 use proptest::prelude::*;
 use tidemark_text::{Mark, Query, Syntax, Words, query_words, snippet, words};
@@ -111,11 +111,21 @@ fn the_rules_read_as_they_always_have() {
 
 #[test]
 fn text_as_it_really_comes_keeps_its_words_sentences_and_paragraphs() {
+    assert_verdicts(include_str!("printed.jsonl"));
+}
+
+#[test]
+fn numbers_and_citations_match_whole_in_any_order_and_past_any_mark() {
+    assert_verdicts(include_str!("whole.jsonl"));
+}
+
+/// Each line is a query, a text, and whether the two match.
+fn assert_verdicts(cases: &str) {
     let is_wrong = |line: &&str| {
         let (query, text, verdict): (String, String, bool) = serde_json::from_str(line).unwrap();
         Query::parse(&query, Syntax::Legal).unwrap().matches(&text) != verdict
     };
-    assert_eq!(Vec::from_iter(include_str!("printed.jsonl").lines().filter(is_wrong)).join("\n"), "");
+    assert_eq!(Vec::from_iter(cases.lines().filter(is_wrong)).join("\n"), "");
 }
 
 #[test]
@@ -124,6 +134,10 @@ fn a_highlight_covers_what_the_query_matched_in_such_text() {
         ("immunity", "He claims immunity1 from suit.", "immunity"),
         ("immunity", "He claims immu\u{fffe}nity from suit.", "immu\u{fffe}nity"),
         ("\"years and\"", "It rose for years,4 and fell.", "years,4 and"),
+        ("\"$1,000\"", "Not $1,000,000 but $1,000 was due.", "1,000"),
+        ("§ 10(a)", "At 10, a State read § 10 (a) so.", "10 (a"),
+        ("§ 54", "Under § 20-54 and § 54 it fails.", "54"),
+        ("28 U.S.C. § 380", "See section 380 of title 28 here.", "380 of title 28"),
         ("18 U.S.C. § 1001", "See 18 U.S.C. (Supp. V) § 1001.", "18 U.S.C. (Supp. V) § 1001"),
     ] {
         let query = Query::parse(query, Syntax::Legal).unwrap();
@@ -228,9 +242,8 @@ fn footnotes_end_where_their_page_does() {
 }
 
 #[test]
-#[should_panic(expected = "the word is missed")]
 fn a_bracketed_word_that_is_hyphenated_at_a_line_end_is_found_whole() {
     let query = tidemark_text::Query::parse("qualified", tidemark_text::Syntax::Legal).unwrap();
     assert!(query.matches("has [q]ualified immunity") && query.matches("has quali-\nfied immunity"));
-    assert!(query.matches("has [q]uali-\nfied immunity"), "the word is missed");
+    assert!(query.matches("has [q]uali-\nfied immunity"));
 }

@@ -49,7 +49,7 @@ impl Need {
                 let filled = slots.iter().filter(|slot| !slot.may_be_empty());
                 Self::all(filled.map(|slot| Self::any(slot.spellings.iter().map(run))))
             }
-            Pattern::Either(parts) => Self::any(parts.iter().map(Self::terms_of)),
+            Pattern::Either(parts) => Self::any_of_alike(parts.iter().map(Self::terms_of).collect()),
             Pattern::Chain(parts, _) => Self::all(parts.iter().map(Self::terms_of)),
         }
     }
@@ -62,6 +62,18 @@ impl Need {
             }
         }
         if all.len() == 1 { all.remove(0) } else { Self::All(all) }
+    }
+
+    /// As [`Self::any`], but what all the parts need is asked for once. The orders of one citation share their numbers.
+    fn any_of_alike(parts: Vec<Self>) -> Self {
+        let is_shared = |clause: &&Self| parts.iter().all(|part| part.clauses().contains(clause));
+        let shared = Vec::from_iter(parts.iter().take(1).flat_map(Self::clauses).filter(is_shared).cloned());
+        let own =
+            |part: &Self| Vec::from_iter(part.clauses().iter().filter(|it| !shared.contains(it)).cloned());
+        let own = Vec::from_iter(parts.iter().map(own));
+        let rest = own.iter().all(|clauses| !clauses.is_empty());
+        let rest = rest.then(|| Self::any(own.into_iter().map(|clauses| Self::all(clauses.into_iter()))));
+        Self::all(shared.into_iter().chain(rest))
     }
 
     fn any(parts: impl Iterator<Item = Self>) -> Self {

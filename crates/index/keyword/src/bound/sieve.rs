@@ -1,7 +1,7 @@
 //! A quick test on positions that every matching row passes, and few others. Of most that pass, it is sure.
 
 use tidemark_segment::Stopped;
-use tidemark_text::{Condition, Connector, Mark, Pattern, Slot, TermId};
+use tidemark_text::{Condition, Connector, Mark, Marks, Pattern, Slot, TermId};
 
 use super::{
     batch::{Batch, Mask},
@@ -103,8 +103,11 @@ impl Sieve {
         };
         let filled = pairs
             .into_iter()
-            .filter(|&(left, right)| !slots[left].may_be_empty() && !slots[right].may_be_empty());
-        Self::Necessary(Box::new(Self::All(filled.map(link).collect())))
+            .filter(|&(left, right)| !slots[left].may_be_empty() && !slots[right].may_be_empty())
+            .filter(|&(left, right)| slots[left + 1..=right].iter().all(|slot| slot.leaps_to.is_none()));
+        let demands = slots.iter().filter(|slot| slot.spellings.len() == 1).flat_map(|slot| &slot.demands);
+        let marks = demands.fold(Marks::NONE, |all, demand| all | demand.has).iter().map(Self::Marked);
+        Self::Necessary(Box::new(Self::All(marks.chain(filled.map(link)).collect())))
     }
 
     /// A route can't pass through a side of several words, since its two partners are measured from different ends.

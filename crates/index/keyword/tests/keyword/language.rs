@@ -160,6 +160,11 @@ fn the_index_agrees_with_the_text_as_it_really_comes() {
     assert_index_agrees(include_str!("../../../text/tests/printed.jsonl"));
 }
 
+#[test]
+fn the_index_agrees_with_the_text_on_whole_numbers_and_other_orders() {
+    assert_index_agrees(include_str!("../../../text/tests/whole.jsonl"));
+}
+
 fn assert_index_agrees(cases: &str) {
     let cases: Vec<(String, String, bool)> =
         cases.lines().map(|line| serde_json::from_str(line).unwrap()).collect();

@@ -1,7 +1,7 @@
 //! Recognises docket numbers by their shape.
 
 use super::{Citation, Kind};
-use crate::written::Written;
+use crate::{Mark, written::Written};
 
 /// The kinds of case in a federal docket number.
 const CASE_TYPES: &[&str] =
@@ -49,6 +49,9 @@ pub(crate) fn part_initials(words: &mut Vec<Written<'_>>) {
 /// `3:25-cv-00025`, `25cv25`, `CV-08-1234`, `08-1234`, `22A123`, `650025/2025` or `No. 5`, without a judge's initials.
 pub(super) fn find(words: &[Written<'_>]) -> Option<Citation> {
     let found = |length, name| Some(Citation { kind: Kind::Docket, length, name });
+    if words.first()?.marks.has(Mark::Section) {
+        return None;
+    }
     let is_dashed = |word: &Written<'_>| matches!(word.gap, "-" | "‐" | "‑" | "–" | "—" | "−");
     let has_office = matches!(words, [office, year, ..] if office.is_number() && year.gap == ":");
     let start = usize::from(has_office);

@@ -18,7 +18,43 @@ const AUTHORITY_LEADS: &[&str] = &["rule", "sec", "section", "see", "title"];
 /// One of these in a parenthesis shows that it says who decided, or how.
 const DECISIONS: &[&str] = &["banc", "concurring", "curiam", "dissenting", "mem", "plurality", "unpublished"];
 /// These name a part of what is cited, before its number or letter: `n. 4`, `subd. (a)`, `cmt. k`.
-const PARTS: &[&str] = &["cmt", "comment", "fn", "illus", "n", "nn", "p", "pp", "subd", "subdivision"];
+const PARTS: &[&str] = &[
+    "cl",
+    "clause",
+    "cmt",
+    "cmts",
+    "comment",
+    "comments",
+    "fn",
+    "footnote",
+    "footnotes",
+    "headnote",
+    "illus",
+    "illustration",
+    "n",
+    "nn",
+    "note",
+    "notes",
+    "p",
+    "par",
+    "para",
+    "paragraph",
+    "pp",
+    "subd",
+    "subdivision",
+    "subsec",
+    "subsection",
+];
+/// The standard endings of a law's citation. The words that an ending needs come last, and `?` marks one that it may lack.
+const ENDINGS: &[&str] = &[
+    "advisory? committee? note|notes|nt",
+    "advisory comm note|notes",
+    "application|historical|reporter|reporters|reviser|revisers|revision|statutory|editorial|official|explanatory note|notes",
+    "official? comment|comments|commentary|cmt|cmts",
+    "note|notes of advisory committee",
+    "as amended|added|codified|enacted",
+    "annot|annotation|annotations|app|appendix|ff|repealed",
+];
 /// The words of a case's later history, as in `, cert. denied, 500 U.S. 1`. Those of `aff'd` and `rev'd` end at the apostrophe.
 const HISTORY: &[&str] = &[
     "aff",
@@ -100,6 +136,8 @@ impl Item {
             && matches!(role(later), Some(Role::Citation(kind)) if kind != Kind::CaseName);
         self.pieces.end = if is_detail(pieces, at, kind) || joins_list {
             at + 1
+        } else if let Some(length) = ending_length(&pieces[at..]).filter(|_| kind == Kind::Law) {
+            at + length
         } else if is_parallel || next.role == Role::LaterSection {
             self.citations.push(later);
             later + 1
@@ -108,6 +146,27 @@ impl Item {
         };
         self.pieces.end > at
     }
+}
+
+/// The length of the longest of the [`ENDINGS`] that the pieces begin with, with any `to 1993 amendment` after it.
+fn ending_length(pieces: &[Piece<'_>]) -> Option<usize> {
+    let is_at = |at: usize, words: &str| {
+        let is_word = |piece: &Piece<'_>| piece.is_loose() && words.split('|').any(|word| word == piece.word);
+        pieces.get(at).is_some_and(|piece| {
+            is_word(piece) && !piece.text.ends_with(['!', '*']) && piece.follows_only(".,'’")
+        })
+    };
+    let length = |ending: &&str| {
+        ending.split(' ').try_fold(0, |at, words| match words.strip_suffix('?') {
+            Some(words) => Some(at + usize::from(is_at(at, words))),
+            None => is_at(at, words).then_some(at + 1),
+        })
+    };
+    let end = ENDINGS.iter().filter_map(length).max()?;
+    let is_dated = is_at(end, "to|on")
+        && pieces.get(end + 1).is_some_and(|year| is_year(year.word))
+        && is_at(end + 2, "amendment|amendments|amend|amdt");
+    Some(end + if is_dated { 3 } else { 0 })
 }
 
 /// Whether the piece at `at` is a further page, a footnote, a judge's initials or `et seq.`, after a citation of this kind.
@@ -155,6 +214,7 @@ pub(super) fn parenthesis_length(pieces: &[Piece<'_>]) -> Option<usize> {
     let last = inside.last()?;
     let goes_with = (last.is_loose() && is_year(last.word))
         || inside.iter().all(|piece| piece.role == Role::Incidental)
+        || ending_length(inside) == Some(inside.len())
         || inside.iter().any(|piece| piece.is(DECISIONS) || piece.is(&["ed", "supp"]));
     goes_with.then_some(close + 2)
 }

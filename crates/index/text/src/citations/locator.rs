@@ -3,6 +3,8 @@
 use crate::{Mark, written::Written};
 
 pub(crate) const SECTION_WORDS: &[&str] = &["sec", "secs", "section", "sections"];
+/// After a section of the United States Code, these name the law that is printed below it.
+pub(crate) const NOTES: &[&str] = &["note", "notes", "nt"];
 /// The last words of the names of publications whose page numbers have a comma, as in `85 Fed. Reg. 12,345`.
 pub(crate) const LONG_PAGED: &[&str] = &["fr", "rec", "reg"];
 /// The divisions of a code that may have a Roman numeral.
@@ -85,7 +87,10 @@ pub(crate) fn split_series(word: &str) -> Option<(&str, &str)> {
 pub(super) fn number_end(words: &[Written<'_>], start: usize) -> Option<usize> {
     words.get(start).filter(|word| word.starts_with_digit())?;
     let parts = words[start + 1..].iter().take_while(|word| {
-        word.is_attached() && !word.gap.contains([',', ';']) && !word.marks.has(Mark::LaterSection)
+        // Nebraska has a `§ 81-8,209`.
+        let is_in_section = word.marks.has(Mark::Continues) && words[start].marks.has(Mark::MaybeSection);
+        is_in_section
+            || (word.is_attached() && !word.gap.contains([',', ';']) && !word.marks.has(Mark::LaterSection))
     });
     let end = start + 1 + parts.count();
     words[start..end].iter().all(|word| !word.root && !word.is_unspaced()).then_some(end)

@@ -39,7 +39,7 @@ pub(crate) use caption::part_parties;
 pub(crate) use case_name::VERSUS;
 pub(crate) use docket::part_initials;
 pub(crate) use items::{Item, goes_with, items};
-pub(crate) use locator::{LONG_PAGED, SECTION_WORDS, has_thousands, is_label, is_year};
+pub(crate) use locator::{LONG_PAGED, NOTES, SECTION_WORDS, has_thousands, is_label, is_year};
 pub(crate) use pieces::{Compound, Piece, Role};
 pub(crate) use unread::unread;
 

@@ -10,6 +10,7 @@ use crate::{
 const DOCKET_DIGITS: usize = 6;
 /// These end a name, but follow its series: `U.S.P.Q.2d (BNA)`.
 const PUBLISHERS: &[&str] = &["bna", "cch", "mb", "ria", "west"];
+const APPENDIX: &[&str] = &["app", "appendix", "appx"];
 /// The longest entry among the words of names is `District of Columbia`.
 const MAX_ENTRY_WORDS: usize = 3;
 
@@ -36,10 +37,32 @@ pub(crate) fn is_listed(name: &[Written<'_>]) -> bool {
     Title::of(name).listed.is_some()
 }
 
+/// The first spelling that the table has for the name, or nothing.
+fn listed_as(name: &[Written<'_>]) -> &'static str {
+    Title::of(name).listed.map_or("", |listed| &listed.spellings[0])
+}
+
+/// Whether the name is that of an appendix to the United States Code: `U.S.C. App.` or `App. U.S.C.`
+pub(crate) fn is_appendix(name: &[Written<'_>]) -> bool {
+    let sides = [name.split_first(), name.split_last()];
+    sides.into_iter().flatten().any(|(word, code)| word.is_one_of(APPENDIX) && listed_as(code) == "usc")
+}
+
+/// Whether the name is that of a federal code which is cited by its titles.
+pub(crate) fn is_federal_code(name: &[Written<'_>]) -> bool {
+    matches!(listed_as(name), "usc" | "cfr") || is_appendix(name)
+}
+
 /// The spellings of a reporter's or a code's name, each with the usual forms of its series: `3d`, `3rd` and `F3d`.
 pub(crate) fn of_name(name: &[Written<'_>]) -> Vec<String> {
     let Title { base, series, listed } = Title::of(name);
     let mut bases = listed.map_or_else(Vec::new, |listed| listed.spellings.clone());
+    if is_appendix(name) {
+        let codes = &names::name("usc").expect("the table has it").spellings;
+        let orders =
+            |code| APPENDIX.iter().flat_map(move |it| [format!("{code} {it}"), format!("{it} {code}")]);
+        bases = codes.iter().flat_map(orders).collect();
+    }
     if !bases.contains(&base) {
         bases.push(base.clone());
     }

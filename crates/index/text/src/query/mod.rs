@@ -9,14 +9,17 @@ mod lexer;
 mod lower_case;
 mod operator;
 mod order;
+mod orders;
 mod outline;
 mod parser;
 mod plurals;
 mod reading;
 mod sentence;
+mod slot;
 mod spelling;
 mod terms;
 mod unused;
+mod whole;
 
 use std::convert::Infallible;
 
@@ -28,11 +31,12 @@ pub use authorities::{Authorities, Citing, Meaning, Reference, citations_in};
 
 pub use error::{Problem, QueryError};
 pub use fields::{FieldName, FieldQuery, Fielded};
+pub use slot::{Demand, Slot};
 pub(crate) use spelling::{NAME_WORDS, RAILROAD};
 use terms::Terms;
 
 use crate::{
-    List, Mark, Unit,
+    Unit,
     scan::Scan,
     words::{is_implied, is_unspaced_word},
 };
@@ -88,39 +92,12 @@ pub enum Condition {
 pub enum Pattern {
     /// One or more terms, side by side.
     Phrase(Vec<TermId>),
-    /// A phrase with parts that texts spell in several ways.
+    /// A phrase with parts that texts spell in several ways, or whose signs matter.
     Spelled(Vec<Slot>),
     Either(Vec<Pattern>),
     /// A place for each pattern, such that each connector holds between the places on its two sides.
     /// There is one connector fewer than patterns.
     Chain(Vec<Pattern>, Vec<Connector>),
-}
-
-/// One part of a [`Pattern::Spelled`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slot {
-    /// Each is a run of terms, perhaps of none. The first is as the query has it.
-    pub spellings: Vec<Vec<TermId>>,
-    /// The part may also be a sign, which gives the next word this mark.
-    pub sign: Option<Mark>,
-    /// If such a list follows, the next part may be any of its members. Only a slot that may be empty has one.
-    pub list: Option<List>,
-    /// It is a citation's page or section, which a page mark or the volume in `5 U.S. (1 Cranch) 137` is not.
-    pub is_page: bool,
-    /// The word after it must lack this mark.
-    pub not_before: Option<Mark>,
-}
-
-impl Slot {
-    /// The marks that matching it reads, beside those that every phrase does.
-    pub fn marks(&self) -> impl Iterator<Item = Mark> {
-        self.sign.into_iter().chain(self.list.into_iter().flat_map(List::marks)).chain(self.not_before)
-    }
-
-    /// Whether a text can fill it with no word.
-    pub fn may_be_empty(&self) -> bool {
-        self.sign.is_some() || self.spellings.iter().any(Vec::is_empty)
-    }
 }
 
 /// Relates two places that do not overlap, by their nearer ends.

@@ -303,7 +303,10 @@ impl Parser<'_> {
         self.phrase(phrase, optional)
     }
 
-    fn phrase(&mut self, phrase: Phrase, optional: bool) -> Part {
+    fn phrase(&mut self, mut phrase: Phrase, optional: bool) -> Part {
+        if !self.binds {
+            phrase.loosen();
+        }
         for &id in &phrase.scoring {
             self.terms.list[id].repeats += u32::from(self.negations == 0);
         }

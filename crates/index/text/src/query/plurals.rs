@@ -105,14 +105,18 @@ impl Phrase {
     pub(super) fn with_forms(mut self, query: &str, terms: &mut Terms) -> Self {
         let exact = exact_words(query, self.place.clone());
         self.place.start -= usize::from(query[..self.place.start].ends_with('#'));
-        let alone = |&id: &TermId| Slot { spellings: vec![vec![id]], ..Slot::default() };
+        let alone = |&id: &TermId| Slot::of(vec![vec![id]]);
         let mut slots = match &self.pattern {
             Pattern::Phrase(ids) => ids.iter().map(alone).collect(),
             Pattern::Spelled(slots) => slots.clone(),
-            Pattern::Either(_) | Pattern::Chain(..) => unreachable!("a phrase has no operator"),
+            // It is a citation, in several orders.
+            Pattern::Either(_) => return self,
+            Pattern::Chain(..) => unreachable!("a phrase has no connector"),
         };
         let mut added = Vec::new();
-        for slot in slots.iter_mut().filter(|slot| !slot.may_be_empty() && !slot.is_page) {
+        for slot in
+            slots.iter_mut().filter(|slot| !slot.may_be_empty() && !slot.is_page && slot.demands.is_empty())
+        {
             for spelling in slot.spellings.clone() {
                 let (&last, before) = spelling.split_last().expect("the slot is never empty");
                 if !self.scoring.contains(&last) || exact.contains(&terms.list[last].text) {

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use super::{Pattern, Slot, TermId, terms::Terms};
+use super::{Demand, Pattern, Slot, TermId, orders, terms::Terms, whole};
 use crate::{
-    List, Mark,
-    citations::{self, Citation, Kind, SECTION_WORDS, VERSUS, spellings},
+    List, Mark, Marks,
+    citations::{self, Citation, Kind, NOTES, SECTION_WORDS, VERSUS, spellings},
     words::blocks_with,
     written::{Written, joined},
 };
@@ -60,6 +60,43 @@ const PARTY_ENDINGS: [&[&str]; 2] = [
 ];
 /// The Supreme Court writes `R.` for both kinds of company.
 pub(crate) const RAILROAD: &[&str] = &["r", "rr", "ry", "railroad", "railway"];
+/// Common names that have an apostrophe after their first letter, as people type them without it.
+const APOSTROPHE_NAMES: &[&str] = &[
+    "damato",
+    "dambrosio",
+    "damico",
+    "dangelo",
+    "doench",
+    "obannon",
+    "obrien",
+    "obryan",
+    "ocallaghan",
+    "ocallahan",
+    "oconnell",
+    "oconnor",
+    "odell",
+    "odonnell",
+    "odonoghue",
+    "ogrady",
+    "ohagan",
+    "ohara",
+    "ohare",
+    "okeefe",
+    "okeeffe",
+    "oleary",
+    "omalley",
+    "omeara",
+    "omelveny",
+    "oneal",
+    "oneil",
+    "oneill",
+    "oreilly",
+    "orourke",
+    "oscannlain",
+    "oshea",
+    "osullivan",
+    "otoole",
+];
 /// Words after which texts write `§`, `Sec.` or nothing before a section's number.
 const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
 
@@ -73,11 +110,16 @@ pub(super) struct Phrase {
     pub place: Range<usize>,
 }
 
-/// The place of the words, with a `§` before them, and after them the dot of initials, a root's sign, a possessive
-/// or a closing bracket.
+/// The place of the words, with a `§` or a `$` before them, and after them the dot of initials, a root's sign, a
+/// possessive, a `%` or a closing bracket.
 fn extent(query: &str, words: &[Written<'_>]) -> Range<usize> {
     let first = &words[0];
-    let signs = first.gap.trim_end_matches(|sign: char| sign == '§' || sign.is_whitespace()).len();
+    let is_own = |sign: char| match sign {
+        '$' => first.marks.has(Mark::Money),
+        '.' => first.marks.has(Mark::Decimal),
+        _ => sign == '§' || sign.is_whitespace(),
+    };
+    let signs = first.gap.trim_end_matches(is_own).len();
     let signs = first.gap[signs..].trim_start();
     let start = first.place.start - if query[..first.place.start].ends_with(signs) { signs.len() } else { 0 };
     let mut end = words.iter().map(|word| word.place.end).max().unwrap_or(start);
@@ -89,6 +131,9 @@ fn extent(query: &str, words: &[Written<'_>]) -> Range<usize> {
     {
         end = query.len() - after.len();
     }
+    end = whole::percent_end(query, end)
+        .filter(|_| words[words.len() - 1].marks.has(Mark::Percent))
+        .unwrap_or(end);
     let mut brackets = query[start..end].bytes().filter(|sign| b"()[]".contains(sign));
     let is_open =
         matches!(brackets.clone().next_back(), Some(b'(' | b'[')) && query[end..].starts_with([')', ']']);
@@ -96,15 +141,33 @@ fn extent(query: &str, words: &[Written<'_>]) -> Range<usize> {
     start - usize::from(is_unopened)..end + usize::from(is_open)
 }
 
+/// The slots of a phrase's pattern, in the order that the query gives its parts.
+fn slots_as_written(pattern: &Pattern) -> Vec<Slot> {
+    match pattern {
+        Pattern::Spelled(slots) => slots.clone(),
+        Pattern::Phrase(terms) => vec![Slot::of(vec![terms.clone()])],
+        Pattern::Either(orders) => slots_as_written(&orders[0]),
+        Pattern::Chain(..) => unreachable!("a phrase has no connector"),
+    }
+}
+
 impl Phrase {
     /// The phrases one after another, as a phrase that adds nothing to the score.
     pub fn unscored_run<'a>(phrases: impl Iterator<Item = &'a Self>) -> Self {
-        let slots = phrases.flat_map(|phrase| match &phrase.pattern {
-            Pattern::Spelled(slots) => slots.clone(),
-            Pattern::Phrase(terms) => vec![Slot { spellings: vec![terms.clone()], ..Slot::default() }],
-            Pattern::Either(_) | Pattern::Chain(..) => unreachable!("a phrase has no operator"),
-        });
+        let slots = phrases.flat_map(|phrase| slots_as_written(&phrase.pattern));
         Self { pattern: Pattern::Spelled(slots.collect()), scoring: Vec::new(), place: 0..0 }
+    }
+
+    /// Makes a plain word of a number that has no sign, so that it is found inside a longer one too.
+    pub fn loosen(&mut self) {
+        if let Pattern::Spelled(slots) = &self.pattern
+            && let [slot] = &slots[..]
+            && let [spelling] = &slot.spellings[..]
+            && spelling.len() == 1
+            && slot.demands.iter().all(|demand| demand.has == Marks::NONE)
+        {
+            self.pattern = Pattern::Phrase(spelling.clone());
+        }
     }
 
     /// Lets the last word of a docket number, which is the newest group, also be `word`.
@@ -211,6 +274,12 @@ fn caption_spellings(pieces: &[&Written<'_>], has_before: bool, has_after: bool)
     spellings[1..].iter().map(|words| words.join(" ")).collect()
 }
 
+/// Whether the word is a name that filings write with an apostrophe after its first letter: `OBrien`, `oconnor`.
+fn lacks_apostrophe(word: &Written<'_>) -> bool {
+    matches!(word.raw.as_bytes(), [b'O' | b'D', b'A'..=b'Z', b'a'..=b'z', b'a'..=b'z', ..] if !word.root)
+        || (word.text.starts_with(['o', 'd']) && word.is_one_of(APOSTROPHE_NAMES))
+}
+
 /// The variants of what begins at `words[at]`, outside a citation's name.
 fn variants(words: &[Written<'_>], at: usize, is_name: bool) -> Variants {
     let (word, next) = (&words[at], words.get(at + 1));
@@ -237,6 +306,8 @@ fn variants(words: &[Written<'_>], at: usize, is_name: bool) -> Variants {
         && next.is_some_and(|next| matches!(next.gap, "'" | "’") && !next.root)
     {
         Variants::of(2, &[&joined(&words[at..at + 2]).replace(' ', "")])
+    } else if lacks_apostrophe(word) {
+        Variants::of(1, &[&format!("{} {}", &word.text[..1], &word.text[1..])])
     } else {
         let is_spaced = words[1..].iter().any(|word| !word.is_attached());
         name_word(&words[at..], is_name).filter(|_| is_spaced).unwrap_or(Variants::of(1, &[]))
@@ -289,7 +360,7 @@ impl Builder<'_> {
             }
         }
         let Variants { sign, list, not_before, .. } = *variants;
-        self.slots.push(Slot { spellings, sign, list, is_page: false, not_before });
+        self.slots.push(Slot { sign, list, not_before, ..Slot::of(spellings) });
     }
 
     /// Adds a broken word or a run of unspaced characters, if one begins at `all[at]`. Returns its length.
@@ -316,11 +387,12 @@ impl Builder<'_> {
             let run = Some(&words[..touching]).filter(|run| run.iter().any(Written::is_unspaced))?;
             (touching, vec![self.written(run)])
         };
-        self.slots.push(Slot { spellings, ..Slot::default() });
+        self.slots.push(Slot::of(spellings));
         Some(length)
     }
 
-    fn finish(mut self, place: Range<usize>) -> Phrase {
+    /// `others` are the slots of any other orders. They share the words that score.
+    fn finish(mut self, others: Vec<Vec<Slot>>, place: Range<usize>) -> Phrase {
         let is_fixed =
             |slot: &Slot| slot.spellings.len() == 1 && slot.marks().next().is_none() && !slot.is_page;
         let pattern = if self.slots.iter().all(is_fixed) {
@@ -330,7 +402,9 @@ impl Builder<'_> {
             let unscored = |slot: &Slot| {
                 let unscored =
                     slot.spellings.iter().filter(|ids| !ids.iter().any(|id| self.scoring.contains(id)));
-                Vec::from_iter(unscored.map(|ids| ids[0]))
+                // The `o` of `O'Brien` tells nothing.
+                let is_letter = |id: TermId| matches!(self.terms.list[id].text.as_str(), "o" | "d");
+                Vec::from_iter(unscored.map(|ids| ids[usize::from(ids.len() > 1 && is_letter(ids[0]))]))
             };
             let filled = self.slots.iter().filter(|slot| !slot.may_be_empty());
             // A range's words change no other filing's score, so they do not sway the choice.
@@ -340,7 +414,8 @@ impl Builder<'_> {
             added.sort_unstable();
             added.dedup();
             self.scoring.extend(added);
-            Pattern::Spelled(self.slots)
+            let mut orders = Vec::from_iter([self.slots].into_iter().chain(others).map(Pattern::Spelled));
+            if orders.len() == 1 { orders.remove(0) } else { Pattern::Either(orders) }
         };
         self.terms.groups.extend(self.group.map(|_| pattern.clone()));
         Phrase { pattern, scoring: self.scoring, place }
@@ -363,6 +438,13 @@ impl<'a, 'q> Cited<'a, 'q> {
 
     fn has_volume(&self) -> bool {
         self.citation.kind != Kind::Docket && self.citation.name.start > 0
+    }
+
+    /// Whether the word at `place` matches only as a whole number. The shape of a reporter's citation or of a docket number
+    /// tells enough, and a text may have a pin or a footnote's number against it: `410 U.S. 113,120`.
+    fn needs_whole(&self, place: usize) -> bool {
+        let is_law = self.citation.kind == Kind::Law || self.words[0].marks.has(Mark::MaybeSection);
+        is_law && !(self.has_volume() && place == self.start)
     }
 
     /// Whether the phrase's word at `place` is the page or section after a volume and a name.
@@ -425,6 +507,9 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
     let mut builder = Builder { terms, group, slots: Vec::new(), scoring: Vec::new() };
     let is_name =
         words[1..].iter().any(|word| word.is_one_of(&["v", "vs"]) || word.marks.has(Mark::Ampersand));
+    let place = extent(query, words);
+    let usual = orders::in_usual_order(words);
+    let words = usual.as_deref().unwrap_or(words);
     let mut at = 0;
     let mut cited: Option<Cited<'_, '_>> = None;
     while let Some(word) = words.get(at) {
@@ -448,6 +533,11 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
         } else if let Some(length) = builder.push_two_readings(words, at) {
             at += length;
             continue;
+        } else if at > 0 && whole::is_no_cents(word) {
+            builder.slots.last_mut().expect("a number came before").not_before = Some(Mark::Continues);
+            Variants::of(1, &[""])
+        } else if at > 0 && word.is_one_of(NOTES) && cited.as_ref().is_some_and(|it| it.start < at) {
+            Variants::of(1, NOTES)
         } else if word.marks.has(Mark::Aside) && word.gap.ends_with(" *") && at > 0 && at + 1 < words.len() {
             // A passage that is pasted with its page mark is also found where it is quoted without.
             Variants::of(1, &[""])
@@ -459,10 +549,23 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
             variants(words, at, is_name)
         };
         builder.push(&words[at..at + variants.length], &variants);
-        if is_page {
-            builder.slots.last_mut().expect("it was just added").is_page = true;
+        let slot = builder.slots.last_mut().expect("it was just added");
+        slot.is_page = is_page;
+        if cited.as_ref().is_none_or(|cited| cited.needs_whole(at)) {
+            let demands = (at..at + variants.length).map(|at| whole::demand(query, words, at));
+            if demands.clone().any(|demand| demand != Demand::default()) {
+                slot.demands = demands.collect();
+            }
+            if at + variants.length == words.len() && !slot.may_be_empty() && whole::ends_number(words) {
+                slot.not_before = Some(Mark::Continues);
+            }
         }
         at += variants.length;
     }
-    builder.finish(extent(query, words))
+    let others = cited.filter(|cited| cited.start == 0).map_or_else(Vec::new, |cited| {
+        let ids =
+            |spelling: &str| spelling.split(' ').map(|word| builder.terms.variant_id(word, group)).collect();
+        orders::others(words, &cited.citation, &builder.slots, ids)
+    });
+    builder.finish(others, place)
 }

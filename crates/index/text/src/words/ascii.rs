@@ -40,7 +40,7 @@ impl AsciiWord {
             b'-' => ahead[length + 1].is_ascii_alphanumeric(),
             b'*' => false,
             b'[' => ahead[length + 1].is_ascii_digit(),
-            b']' => ahead[length + 1].is_ascii() && !ahead[length + 1].is_ascii_alphabetic(),
+            b']' => matches!(ahead[length + 1], b' '..=b',' | b'.'..=b'@' | b'[' | b']' | b'\n'),
             next => ends_plainly(next),
         };
         // A page mark may be written against the next word.

@@ -7,19 +7,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Mark, Marks, unicode};
+use super::unicode;
 
 /// A stretch of text that a connector can confine its two sides to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unit {
     Sentence,
-    Paragraph,
-}
-
-/// What ends between two neighbouring words.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Boundary {
-    None,
     Paragraph,
 }
 
@@ -92,14 +85,6 @@ pub(crate) fn is_abbreviation(word: &str) -> bool {
     word.len() == 1
         || !has(|letter| matches!(letter.to_ascii_lowercase(), b'a' | b'e' | b'i' | b'o' | b'u' | b'y'))
         || listed.binary_search(&lower).is_ok()
-}
-
-impl Boundary {
-    /// The marks of the word after it.
-    pub fn marks(self) -> Marks {
-        Marks::when(self != Self::None, Mark::Sentence)
-            | Marks::when(self == Self::Paragraph, Mark::Paragraph)
-    }
 }
 
 /// Whether the text ends in a stop, or in quotes and brackets that close after one.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{fold, marks::is_aside, pages};
+use super::{fold, marks::is_aside, pages, pieces};
 
 const HYPHENS: [char; 3] = ['-', '‐', '‑'];
 pub(super) const PDFIUM_HYPHEN: u8 = 0x02;
@@ -29,6 +29,8 @@ pub(super) fn break_after(text: &str, end: usize) -> Option<Break> {
     if text[..end].trim_end_matches('\u{ad}').ends_with(|last: char| last.is_ascii_digit()) {
         return None;
     }
+    // A bracket may close the first half, and may hold all of the second: `qual[i]-`, `requir-` `[ing]`.
+    let end = end + usize::from(text[end..].starts_with(']') && has_hyphen(&text[end + 1..]));
     let is_letter = |at: usize| begins_with_letter(&text[at..]);
     let resuming = |resumes: usize| is_letter(resumes).then_some(Break { resumes, is_certain: false });
     if let Some(rest) = text[end..].strip_prefix(HYPHENS_WITH_LINE_END) {
@@ -39,7 +41,7 @@ pub(super) fn break_after(text: &str, end: usize) -> Option<Break> {
     let (rest, is_soft) = match text[end..].strip_prefix(HYPHENS) {
         Some(rest) => (rest, false),
         None if text[..end].ends_with('\u{ad}') => (&text[end..], true),
-        None => return resuming(pages::page_mark_end(text, end)?),
+        None => return resuming(pages::mark_end(text, end)?),
     };
     let resumes = pages::skip_printed(text, text.len() - rest.len());
     if text[end..resumes].contains(char::is_alphanumeric) {
@@ -49,6 +51,7 @@ pub(super) fn break_after(text: &str, end: usize) -> Option<Break> {
     let skip =
         |from: usize, skipped: fn(char) -> bool| limit - text[from..limit].trim_start_matches(skipped).len();
     let next = skip(text.len() - rest.len(), char::is_whitespace);
+    let next = next + usize::from(is_bracketed_ending(&text[next..]));
     if is_letter(next) {
         let ends_line = text[end..next].contains(['\n', '\r', '\u{c}', '\u{85}', '\u{2028}']);
         return (is_soft || ends_line).then_some(Break { resumes: next, is_certain: is_soft });
@@ -68,13 +71,23 @@ pub(super) fn begins_with_letter(text: &str) -> bool {
     text.starts_with(fold::is_spaced_letter)
 }
 
+/// Whether the text begins with letters in lower case and in brackets, and no more letters follow those.
+fn is_bracketed_ending(text: &str) -> bool {
+    let Some(rest) = text.strip_prefix('[') else { return false };
+    let after = rest.trim_start_matches(|letter: char| letter.is_ascii_lowercase());
+    after.len() + 1 < rest.len() && after.strip_prefix(']').is_some_and(|after| !begins_with_letter(after))
+}
+
+/// Whether the text begins with a hyphen that may end a line.
+pub(super) fn has_hyphen(text: &str) -> bool {
+    text.starts_with(HYPHENS_WITH_LINE_END)
+        || text.strip_prefix(HYPHENS).is_some_and(|rest| rest.starts_with(char::is_whitespace))
+}
+
 /// Whether a hyphen breaks off the word that stands before footnotes.
 pub(super) fn is_first_half(text: &str, word: &Range<usize>) -> bool {
     let written = &text[word.clone()];
-    let rest = &text[word.end..];
-    let has_hyphen = rest.starts_with(HYPHENS_WITH_LINE_END)
-        || rest.strip_prefix(HYPHENS).is_some_and(|rest| rest.starts_with(char::is_whitespace));
-    begins_with_letter(written) && (has_hyphen || written.ends_with('\u{ad}'))
+    begins_with_letter(written) && (has_hyphen(&text[word.end..]) || written.ends_with('\u{ad}'))
 }
 
 /// The folded word whose halves start at these places, if the second is one of letters.
@@ -82,7 +95,8 @@ pub(super) fn whole(text: &str, first: usize, second: usize) -> Option<String> {
     begins_with_letter(&text[second..]).then(|| {
         let mut whole = String::new();
         for half in [first, second] {
-            fold::fold_word(&text[half..], &mut whole);
+            let end = half + fold::fold_word(&text[half..], &mut whole);
+            pieces::fold_rest(text, end, &mut whole);
         }
         whole
     })

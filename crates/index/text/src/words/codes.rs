@@ -1,6 +1,6 @@
 //! What stands before a section's number in place of `§`, and the edition that may stand between the two.
 //!
-//! The lists here decide stored marks, so they may never change. Queries have their own tables of codes, which may.
+//! The lists here decide stored marks, so a change to them takes a new level. Queries have their own tables of codes.
 
 use std::ops::Range;
 
@@ -295,7 +295,7 @@ fn read_edition(text: &str, name: &Range<usize>, start: usize) -> Option<usize> 
             let after = if is_enclosed { rest.strip_prefix(')')? } else { rest };
             let section = after.trim_start_matches(|sign: char| sign == ',' || sign.is_whitespace());
             let is_section = section.starts_with('§')
-                || word_end(section, 0, &["sec", "secs", "section", "sections"]).is_some()
+                || word_end(section, 0, &["sec", "secs", "section", "sections", "tit", "title"]).is_some()
                 || (is_code && leading_digits(section) > 0);
             return (is_edition && is_section && end > start).then_some(end);
         }

@@ -4,8 +4,7 @@ use unicode_normalization::char::{decompose_compatible, is_combining_mark};
 
 use super::unicode;
 
-/// Ends the folded form of a character that is a word by itself. No word has it under the first rules, so a
-/// query's single characters never score in a filing that was split by those rules.
+/// Ends the folded form of a character that is a word by itself.
 const UNSPACED_END: char = '_';
 
 /// U+0092 is what a Windows apostrophe becomes when it is decoded as Latin-1.

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use super::{
-    Mark, Marks,
-    boundary::{self, Boundary},
+    Mark, Marks, boundary,
     breaks::HYPHENS_WITH_LINE_END,
     calls::Calls,
     codes::edition_end,
     footnotes::{Footnotes, LineBreak},
+    inserts,
     lines::{FORM_FEED, MAX_SPACE_BYTES, is_in_column, is_line_end, plain_wrap},
     lists::{self, Lead},
     marks::is_aside,
@@ -19,20 +19,23 @@ use super::{
 };
 
 // What a gap has: a byte that may end a sentence or a paragraph, a line end, a sign that may make an aside of a number
-// after it, `(`, a rare sign, or a sign that a rule is typed with.
+// after it, `(`, a rare sign, a sign that a rule is typed with, or one that may open a publisher's mark.
 pub(super) const STOP: u8 = 1;
 pub(super) const LINE_END: u8 = 2;
 pub(super) const BEFORE_NUMBER: u8 = 4;
 pub(super) const PARENTHESIS: u8 = 8;
 pub(super) const RARE: u8 = 16;
 pub(super) const TYPED_RULE: u8 = 32;
+const OPENING: u8 = 64;
 pub(super) const GAP_CLASSES: [u8; 256] = {
     let (mut classes, mut byte) = ([0; 256], 0);
     while byte < 256 {
         classes[byte] = match byte as u8 {
             b'.' | b'?' | b'!' | b']' => STOP,
             b'\n' | b'\r' => STOP | LINE_END,
-            b'[' | b'*' => BEFORE_NUMBER,
+            b'[' => BEFORE_NUMBER | OPENING,
+            b'{' | b'<' | b'\\' => OPENING,
+            b'*' => BEFORE_NUMBER,
             b'-' => BEFORE_NUMBER | TYPED_RULE,
             b'_' => TYPED_RULE,
             b'(' => PARENTHESIS,
@@ -61,6 +64,8 @@ pub(super) struct Layout {
     interruption: Option<Interruption>,
     /// The last word called a footnote, so a sentence may have ended before it.
     follows_call: bool,
+    /// The place of the last mark of a publisher's, such as `[FN1]`.
+    insert: Range<usize>,
     /// The starts and marks of the members of lists that are still to come, the last first.
     members: Vec<(usize, Mark)>,
     lists_end: usize,
@@ -91,7 +96,7 @@ impl Layout {
 
     /// Whether the words up to `at` interrupt the text.
     pub fn is_aside_past(&self, at: usize) -> bool {
-        self.interruption.as_ref().is_some_and(|it| at < it.end)
+        self.interruption.as_ref().is_some_and(|it| at < it.end) || at < self.insert.end
     }
 
     /// Whether the words at `at` interrupt the text, and so does the next line.
@@ -142,7 +147,10 @@ impl Layout {
                     || (gap & STOP != 0 && &bytes[word.clone()] == b"Supp")
             }
         };
-        if is_telling || self.is_interrupted() {
+        let may_be_insert = gap & OPENING != 0
+            || inserts::may_begin(&bytes[word.clone()])
+            || (gap & PARENTHESIS != 0 && bytes[word.start] == b'f');
+        if is_telling || may_be_insert || self.is_interrupted() {
             return self.marks_near_interruption(text, previous, word, is_half, gap);
         }
         let ends_sentence = gap & STOP != 0
@@ -214,7 +222,9 @@ impl Layout {
             return Marks::of(Mark::Aside);
         }
         let is_number = text.as_bytes()[word.start].is_ascii_digit();
+        let insert = inserts::beginning_with(text, previous.end, &word).filter(|_| !self.is_query);
         if is_number
+            && insert.is_none()
             && !self.is_query
             && passed.is_none()
             && word.start >= self.lists_end
@@ -244,19 +254,30 @@ impl Layout {
                 (previous, gap_end, gap)
             }
         };
+        // As with a footnote's number, the stop may stand before the mark: `notice.[FN1] The`.
+        let follows_insert = self.insert.contains(&before.start)
+            && self.insert.end <= gap_end
+            && !text[..self.insert.start].ends_with(char::is_whitespace);
+        let last = if follows_insert { &self.insert } else { &before };
         let ends_sentence = !before.is_empty()
-            && boundary::ends_sentence(text, &before, gap_end, word.start, self.calls.is_last(&before));
+            && boundary::ends_sentence(
+                text,
+                last,
+                gap_end,
+                word.start,
+                follows_insert || self.calls.is_last(last),
+            );
         let ends_paragraph = breaks_line
             && !before.is_empty()
             && !is_in_column(text.as_bytes(), &word)
             && self.paragraphs.ends(text, before.end..gap_end, word.start, ends_sentence);
         marks = marks
-            | if ends_paragraph {
-                Boundary::Paragraph.marks()
-            } else {
-                Marks::when(ends_sentence, Mark::Sentence)
-            };
-        if is_number {
+            | Marks::when(ends_sentence || ends_paragraph, Mark::Sentence)
+            | Marks::when(ends_paragraph, Mark::Paragraph);
+        if let Some(insert) = insert {
+            (self.insert, self.follows_call) = (insert, true);
+            marks = marks | Marks::of(Mark::Aside);
+        } else if is_number {
             if classes & BEFORE_NUMBER != 0
                 && (is_aside(text, word.clone()) || pages::starred_end(text, word.start) == Some(word.end))
             {
@@ -341,8 +362,7 @@ impl Layout {
         {
             self.members.clear();
             let ranges = (!self.is_query).then_some(&mut self.ranges);
-            self.lists_end =
-                lists::read(text, number.start, lead, &mut self.members, ranges, pages::skip_printed);
+            self.lists_end = lists::read(text, number.start, lead, &mut self.members, ranges);
             self.members.sort_unstable_by_key(|&(start, _)| !start);
         }
     }

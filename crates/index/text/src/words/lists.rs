@@ -7,8 +7,9 @@ use std::ops::Range;
 
 use super::{
     Mark, is_abbreviation,
-    pages::Skip,
-    ranges::{Member, Sections},
+    pages::skip_printed,
+    ranges::{self, Member, Sections},
+    titles,
 };
 
 /// U+0096 and U+0097 are what Windows dashes become when they are decoded as Latin-1.
@@ -38,17 +39,17 @@ impl Lead {
     #[inline]
     pub fn of_word(word: &str, gap: &str) -> Option<Self> {
         // Most words before a number are told apart by their first and last letters.
-        let [first, _, .., last] = word.as_bytes() else { return None };
+        let [first, .., last] = word.as_bytes() else { return None };
         let may_lead = matches!(
             [first | 0x20, last | 0x20],
-            [b's', b's' | b'n' | b'c'] | [b'u', b'c' | b'a' | b's'] | [b'c', b'r']
+            [b's', b's' | b'n' | b'c' | b't'] | [b'u', b'c' | b'a' | b's'] | [b'c', b'r']
         ) && (word.len() > 4 || word.as_bytes()[1] != b'.');
         if !may_lead || !gap.chars().all(|sign| sign == '.' || sign.is_whitespace()) {
             None
-        } else if is_any_of(word, &["sections", "secs"]) {
+        } else if is_any_of(word, &["sections", "secs", "sects", "subsections"]) || word == "ss" {
             Some(Self::Several)
         } else {
-            (is_any_of(word, &["section", "sec"]) || is_any_of(word, CODES)).then_some(Self::One)
+            (is_any_of(word, &["section", "sec", "sect"]) || is_any_of(word, CODES)).then_some(Self::One)
         }
     }
 }
@@ -76,7 +77,7 @@ pub(super) fn word_end(text: &str, at: usize, words: &[&str]) -> Option<usize> {
 }
 
 /// Whether a reporter's or a code's name begins at `at`.
-pub(super) fn is_reporter(text: &str, mut at: usize, skip_printed: Skip) -> bool {
+pub(super) fn is_reporter(text: &str, mut at: usize) -> bool {
     let is_capitalised = |word: &str| word.starts_with(|first: char| first.is_ascii_uppercase());
     for place in 0..4 {
         let word = leading(&text[at..], u8::is_ascii_alphanumeric);
@@ -92,6 +93,28 @@ pub(super) fn is_reporter(text: &str, mut at: usize, skip_printed: Skip) -> bool
         at = skip_printed(text, text.len() - rest.strip_prefix('.').unwrap_or(rest).len());
     }
     false
+}
+
+/// The text before the `§` or `Sections` that leads to the number at `start`.
+pub(super) fn before_lead(text: &str, start: usize) -> &str {
+    const NEARBY_BYTES: usize = 48;
+    let is_sign = |sign: char| matches!(sign, '§' | ',') || sign.is_whitespace();
+    let before =
+        text[text.floor_char_boundary(start.saturating_sub(NEARBY_BYTES))..start].trim_end_matches(is_sign);
+    match before.rsplit_once(char::is_whitespace) {
+        Some((rest, word)) if is_any_of(word, &["sec", "secs", "section", "sections"]) => {
+            rest.trim_end_matches(is_sign)
+        }
+        _ => before,
+    }
+}
+
+/// Whether the name of the United States Code stands before the section at `start`.
+pub(super) fn follows_federal_code(text: &str, start: usize) -> bool {
+    let before = before_lead(text, start).trim_end_matches('.');
+    ["U.S.C", "U. S. C", "USC", "U.S.C.A", "U. S. C. A", "USCA", "USCS"]
+        .iter()
+        .any(|name| before.ends_with(name))
 }
 
 /// What stands between two members.
@@ -115,7 +138,6 @@ struct Part {
 
 struct List<'a, 'm> {
     text: &'a str,
-    skip_printed: Skip,
     /// The end of what has been read.
     at: usize,
     parts: Vec<Part>,
@@ -130,15 +152,14 @@ pub(super) fn read(
     lead: Option<Lead>,
     marks: &mut Vec<(usize, Mark)>,
     ranges: Option<&mut Vec<Sections>>,
-    skip_printed: Skip,
 ) -> usize {
-    let mut list = List { text, skip_printed, at: start, parts: Vec::new(), marks };
+    let mut list = List { text, at: start, parts: Vec::new(), marks };
     let (mut last, mut is_complete) = (start, false);
     let mut members = Vec::new();
     let mut read_section = |list: &mut List<'_, '_>, lead_here, ends_range| {
-        let number = list.section(lead);
+        let number = list.section();
         let member = |lead| Member { number, lead, has_subsection: !list.parts.is_empty(), ends_range };
-        members.extend(Option::map(lead_here, member).filter(|_| ranges.is_some()));
+        members.extend(Option::map(lead_here, member));
     };
     let mut lead_here = lead;
     read_section(&mut list, lead_here, false);
@@ -158,10 +179,16 @@ pub(super) fn read(
         let ends_range = is_through("through") || (is_through("to") && lead_here == Some(Lead::Several));
         read_section(&mut list, lead_here, ends_range);
     }
+    let ends = Vec::from_iter(ranges::plain_ends(text, &members));
+    list.marks.extend(ends.iter().map(|&end| (end, Mark::LaterSection)));
+    if let Some(title) = lead.and_then(|_| titles::after_sections(text, list.at)) {
+        let sections = members.iter().map(|member| member.number.start).chain(ends);
+        list.marks.extend(sections.map(|start| (start, Mark::Titled)).chain([(title, Mark::Title)]));
+    }
     let mut has_range = false;
     if let Some(ranges) = ranges {
         ranges.clear();
-        ranges.extend(Sections::among(text, &members, skip_printed));
+        ranges.extend(Sections::among(text, &members));
         ranges.reverse();
         has_range = !ranges.is_empty();
     }
@@ -194,15 +221,8 @@ impl<'a> List<'a, '_> {
     }
 
     /// Reads a section's number, or a range of two, and its subsections. Returns the number's place.
-    fn section(&mut self, lead: Option<Lead>) -> Range<usize> {
-        let (low, end) = (self.digits(self.at), self.number_end(self.at));
-        let high = self.text[self.at + low.len()..end].strip_prefix(DASHES).unwrap_or_default();
-        // Many states write one section as `53-30`.
-        let is_range =
-            low.len() >= 3 && high.len() == low.len() && high > low && self.digits(end - high.len()) == high;
-        if is_range && lead == Some(Lead::Several) {
-            self.marks.push((end - high.len(), Mark::LaterSection));
-        }
+    fn section(&mut self) -> Range<usize> {
+        let end = self.number_end(self.at);
         let start = std::mem::replace(&mut self.at, end);
         self.parts.clear();
         self.subsections();
@@ -231,14 +251,13 @@ impl<'a> List<'a, '_> {
             let range = Joint { end: self.text.len() - rest.len(), ..Joint::default() };
             return rest.starts_with('(').then_some(range);
         }
-        let mut at = (self.skip_printed)(self.text, self.at);
+        let mut at = skip_printed(self.text, self.at);
         // Most numbers are in no list.
         if !self.text[at..].starts_with([',', ';', '&', 'a', 'A', 'o', 'O', 't', 'T', 'e']) {
             return None;
         }
         let mut take = |words: &[&str]| {
-            word_end(self.text, at, words)
-                .map(|end| std::mem::replace(&mut at, (self.skip_printed)(self.text, end)))
+            word_end(self.text, at, words).map(|end| std::mem::replace(&mut at, skip_printed(self.text, end)))
         };
         take(&["et seq.", "et seq"]);
         let (has_comma, has_semicolon) = (take(&[","]).is_some(), take(&[";"]).is_some());
@@ -256,7 +275,7 @@ impl<'a> List<'a, '_> {
 
     /// The word after `end`, unless punctuation, a new paragraph or a word of the list itself comes first.
     fn word_after(&self, end: usize) -> Option<(usize, &'a str)> {
-        let at = (self.skip_printed)(self.text, end);
+        let at = skip_printed(self.text, end);
         let word = leading(&self.text[at..], u8::is_ascii_alphanumeric);
         let goes_on = word_end(self.text, at, JOINING_WORDS).or(word_end(self.text, at, &["et"])).is_some();
         (!word.is_empty() && !goes_on).then_some((at, word))
@@ -280,7 +299,7 @@ impl<'a> List<'a, '_> {
             // `§ 301 of the Labor Act` is another law's.
             let names_law = |(at, word): (usize, &str)| {
                 word == "of"
-                    && word_end(self.text, (self.skip_printed)(self.text, at + 2), &["this", "that", "title"])
+                    && word_end(self.text, skip_printed(self.text, at + 2), &["this", "that", "title"])
                         .is_none()
             };
             return !joint.has_semicolon && !next.is_some_and(names_law);
@@ -293,7 +312,7 @@ impl<'a> List<'a, '_> {
         if is_amount || is_ordinal || self.text[end..].starts_with(['%', '/']) {
             return false;
         }
-        if is_bare && next.is_some_and(|(at, _)| is_reporter(self.text, at, self.skip_printed)) {
+        if is_bare && next.is_some_and(|(at, _)| is_reporter(self.text, at)) {
             return false;
         }
         let is_alike = digits.len() == self.digits(last).len();

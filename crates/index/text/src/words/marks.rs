@@ -26,7 +26,7 @@ pub enum Mark {
     LaterSection,
     FirstSubsection,
     LaterSubsection,
-    /// It goes on with a number after a comma, as the `345` of `12,345` does.
+    /// It is three digits after a number and a comma, as the `345` of `12,345` is.
     Thousands,
     /// It begins footnotes that may interrupt a sentence, up to the next word that is [`Self::Resumed`].
     Footnotes,
@@ -35,6 +35,22 @@ pub enum Mark {
     MaybeSection,
     /// It is the whole of a word whose halves stand before and after footnotes. It is an aside after the second half.
     Parted,
+    /// It is digits after a number's point, as the `5` of `14.5` is.
+    Decimal,
+    /// A dash or a colon links it to a number, as in `20-54`, `384-b` and `2C:11`.
+    Dashed,
+    /// It surely goes on with the number before it, so no match of a number begins at it or ends before it.
+    Continues,
+    /// It is a label in parentheses, as the `a` of `10(a)` is.
+    Enclosed,
+    /// It begins a sum of dollars.
+    Money,
+    /// It ends a percentage.
+    Percent,
+    /// It begins a section whose [`Self::Title`] follows, as in `sections 5 and 7 of title 18`.
+    Titled,
+    /// It is the number of a federal code's title, after its sections.
+    Title,
 }
 
 /// A list whose later members leave out what they share with the first. Each belongs to the nearest first one before it.
@@ -57,7 +73,7 @@ impl List {
 }
 
 impl Mark {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 23] = [
         Self::Sentence,
         Self::Paragraph,
         Self::Aside,
@@ -73,6 +89,14 @@ impl Mark {
         Self::Resumed,
         Self::MaybeSection,
         Self::Parted,
+        Self::Decimal,
+        Self::Dashed,
+        Self::Continues,
+        Self::Enclosed,
+        Self::Money,
+        Self::Percent,
+        Self::Titled,
+        Self::Title,
     ];
 }
 
@@ -86,20 +110,25 @@ impl From<Unit> for Mark {
 }
 
 /// The marks of one word.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Marks(u16);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks(u32);
 
 impl Marks {
     pub const NONE: Self = Self(0);
 
     #[inline]
-    pub(super) fn when(holds: bool, mark: Mark) -> Self {
-        Self(u16::from(holds) << mark as u8)
+    pub(crate) fn when(holds: bool, mark: Mark) -> Self {
+        Self(u32::from(holds) << mark as u8)
     }
 
     #[inline]
-    pub(super) fn of(mark: Mark) -> Self {
+    pub(crate) fn of(mark: Mark) -> Self {
         Self::when(true, mark)
+    }
+
+    #[inline]
+    pub(crate) fn without(self, mark: Mark) -> Self {
+        Self(self.0 & !(1 << mark as u8))
     }
 
     #[inline]
@@ -153,14 +182,4 @@ pub(super) fn is_aside(text: &str, word: Range<usize>) -> bool {
     let ends_page = |rest: &str| rest.trim_start_matches([' ', '\r', '\n']).starts_with('\u{c}');
     before.ends_with('*')
         || ((before.ends_with('-') || before.ends_with("- ")) && after_dash.is_some_and(ends_page))
-}
-
-#[inline]
-pub(super) fn is_thousands(text: &str, previous: Range<usize>, word: Range<usize>) -> bool {
-    let is_digits = |place: &Range<usize>| text[place.clone()].bytes().all(|byte| byte.is_ascii_digit());
-    word.len() == 3
-        && text.get(previous.end..word.start) == Some(",")
-        && (1..=3).contains(&previous.len())
-        && is_digits(&previous)
-        && is_digits(&word)
 }

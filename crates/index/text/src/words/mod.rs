@@ -12,6 +12,8 @@ mod codes;
 
 mod fold;
 mod footnotes;
+mod inserts;
+mod joints;
 mod layout;
 mod lines;
 mod lists;
@@ -24,6 +26,7 @@ mod pieces;
 mod ranges;
 mod reader;
 mod sections;
+mod titles;
 mod unicode;
 
 pub use boundary::Unit;

@@ -16,6 +16,8 @@ struct Classes {
     digits: u64,
     /// Spaces and commas.
     separators: u64,
+    /// The letter `n`, which makes a footnote's mark of `n1` and `FN1`.
+    ens: u64,
 }
 
 impl Classes {
@@ -27,6 +29,7 @@ impl Classes {
             alphanumeric,
             digits: bits(u8::is_ascii_digit),
             separators: bits(|&byte| byte == b' ' || byte == b','),
+            ens: bits(|byte| byte | 0x20 == b'n'),
         }
     }
 
@@ -55,6 +58,7 @@ impl Classes {
                 classes.alphanumeric |= bits(letters) | digits;
                 classes.digits |= digits;
                 let equal = |byte| _mm_cmpeq_epi8(part, each(byte));
+                classes.ens |= bits(_mm_cmpeq_epi8(_mm_or_si128(part, each(0x20)), each(b'n')));
                 classes.separators |= bits(_mm_or_si128(equal(b' '), equal(b',')));
             }
         }
@@ -123,9 +127,9 @@ impl Run<'_> {
                     &padded
                 }
             };
-            let Classes { alphanumeric, digits, separators } = Classes::of(bytes);
+            let Classes { alphanumeric, digits, separators, ens } = Classes::of(bytes);
             let mut starts = alphanumeric & !(alphanumeric << 1);
-            let mut unusual = starts & digits;
+            let mut unusual = (starts | ens << 1) & digits;
             if digits != 0 && self.stops_at_glued_numbers {
                 let letters = alphanumeric & !digits;
                 unusual |= digits & letters << 1 & letters << 2 & letters << 3;
@@ -182,7 +186,7 @@ mod tests {
     #[test]
     fn the_short_cut_changes_no_word_or_mark() {
         let words = "the Court a U v I 347 2d twelveletter thirteenchars unconstitutionality Inc Smith's café 法院 immu-\nnity \
-                     im\u{ad}mune *692 [6] § & s sections and (b) 12(a) \u{c}8\n \nCite as [t]he A. V. §§101-120 immunity1 law2 3 1See im\u{2}mune";
+                     im\u{ad}mune *692 [6] § & s sections and (b) 12(a) \u{c}8\n \nCite as [t]he A. V. §§101-120 immunity1 law2 3 1See FN1 n2 [FN3] causeFN4 384-b $5 im\u{2}mune";
         let words: Vec<&str> = words.split(' ').collect();
         let gaps = [
             " ", " ", " ", " ", " ", " ", " ", ", ", ", ", ". ", ".", ",", "  ", " ,", ",, ", "\n\n", "-",

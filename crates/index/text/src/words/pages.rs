@@ -8,7 +8,7 @@ use memchr::{memchr, memmem, memrchr};
 
 use super::{
     codes::is_lead,
-    fold, is_abbreviation,
+    fold, inserts, is_abbreviation,
     lines::{FORM_FEED, Line, MAX_SPACE_BYTES, is_line_end, leading_digits},
 };
 
@@ -22,9 +22,6 @@ pub(super) const MAX_PAGE_BYTES: usize = 8 << 10;
 const LEAST_PAGE_BYTES: usize = 400;
 /// A running title without its page's number is this long. A shorter line may be a heading such as `Table 2`.
 const TITLE_BYTES: Range<usize> = 8..100;
-
-/// [`skip_printed`], or its like under earlier rules.
-pub(super) type Skip = fn(&str, usize) -> usize;
 
 /// The end of the page's number that begins at `start`, after a star: `*692`, `*364A`, or the digits of `*692nity`.
 pub(crate) fn starred_end(text: &str, start: usize) -> Option<usize> {
@@ -47,6 +44,11 @@ pub(crate) fn page_mark_end(text: &str, at: usize) -> Option<usize> {
     let starred = rest.strip_prefix('[').unwrap_or(rest).strip_prefix('*')?;
     let end = starred_end(text, text.len() - starred.strip_prefix('*').unwrap_or(starred).len())?;
     Some(end + usize::from(rest.starts_with('[') && text[end..].starts_with(']')))
+}
+
+/// The end of the page mark, or of a publisher's mark in brackets, that begins at `at`.
+pub(super) fn mark_end(text: &str, at: usize) -> Option<usize> {
+    page_mark_end(text, at).or_else(|| inserts::bracketed_end(text, at))
 }
 
 /// The form feeds up to two pages before and after the one at `feed`: left and right pages may have different headers.
@@ -180,7 +182,8 @@ fn is_plainly_page_number(line: Line<'_>) -> bool {
     const DASHES: [char; 3] = ['-', '–', '—'];
     let is_dashed = line.text.starts_with(DASHES) && line.text.ends_with(DASHES);
     let text = line.text.trim_matches(|sign: char| DASHES.contains(&sign) || sign.is_whitespace());
-    (is_dashed || line.text.starts_with('P')) && Line { text, ..line }.is_page_number()
+    ((is_dashed || line.text.starts_with('P')) && Line { text, ..line }.is_page_number())
+        || inserts::is_page_line(line.text)
 }
 
 fn is_bare_number(line: Line<'_>) -> bool {
@@ -282,13 +285,8 @@ pub(super) fn printed_end(text: &str, from: usize) -> Option<usize> {
 }
 
 /// Where the text goes on after `from`, past any space and whatever the printer put there.
-pub(super) fn skip_printed(text: &str, from: usize) -> usize {
-    skip_with(text, from, || printed_end(text, from))
-}
-
-/// As [`skip_printed`], with any way to find the end of headers.
 #[inline]
-pub(super) fn skip_with(text: &str, from: usize, printed_end: impl FnOnce() -> Option<usize>) -> usize {
+pub(super) fn skip_printed(text: &str, from: usize) -> usize {
     if let [b' ', next, ..] = text.as_bytes()[from..]
         && next.is_ascii_alphanumeric()
     {
@@ -300,11 +298,11 @@ pub(super) fn skip_with(text: &str, from: usize, printed_end: impl FnOnce() -> O
     };
     let mut at = skip_space(from);
     if text[from..at].bytes().any(is_line_end) {
-        at = printed_end().map_or(at, skip_space);
+        at = printed_end(text, from).map_or(at, skip_space);
     }
     // Two editions' page marks may stand together.
     for _ in 0..2 {
-        at = page_mark_end(text, at).map_or(at, skip_space);
+        at = mark_end(text, at).map_or(at, skip_space);
     }
     at
 }

@@ -2,7 +2,7 @@
 //!
 //! Nothing in the text decides, so both readings are kept, as they are for a word that a hyphen broke.
 
-use super::{boundary::has_blank_line, fold, lines::is_line_end};
+use super::{boundary::has_blank_line, fold, inserts, lines::is_line_end};
 
 /// No word has more pieces, and no name more initials. It keeps the pieces within a phrase's step.
 const MAX_PIECES: usize = 12;
@@ -18,7 +18,7 @@ pub(super) struct Pieces {
 /// Where the word goes on, if a bracket, an apostrophe between vowels, or one of `signs` parts it at `end`.
 fn next_piece(text: &str, end: usize, signs: &[char]) -> Option<usize> {
     let (before, rest) = text.split_at(end);
-    if rest.starts_with([' ', '.', ',']) {
+    if rest.starts_with([' ', '.', ',']) || inserts::bracketed_end(text, end).is_some() {
         return None;
     }
     let is_vowel = |letter: char| "aeiouAEIOU".contains(letter);
@@ -41,6 +41,15 @@ pub(super) fn of_word(text: &str, first_end: usize, signs: &[char]) -> Option<Pi
     let starts = std::iter::successors(Some(second_start), |&start| next_piece(text, end_of(start), signs));
     let last_start = starts.take(MAX_PIECES).last()?;
     Some(Pieces { second_start, last_start, end: end_of(last_start) })
+}
+
+/// Appends the pieces that follow a word's first, which ends at `end`. Returns where the last one ends.
+pub(super) fn fold_rest(text: &str, mut end: usize, folded: &mut String) -> usize {
+    for _ in 0..MAX_PIECES {
+        let Some(start) = next_piece(text, end, &[]) else { break };
+        end = start + fold::fold_word(&text[start..], folded);
+    }
+    end
 }
 
 /// A dotted initial after the first.

@@ -6,8 +6,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::{
-    lists::{DASHES, JOINING_WORDS, Lead, word_end},
-    pages::Skip,
+    lists::{DASHES, JOINING_WORDS, Lead, before_lead, follows_federal_code, word_end},
+    pages::skip_printed,
 };
 
 const BLOCK_SIZES: [u32; 5] = [256, 64, 16, 4, 1];
@@ -76,7 +76,7 @@ pub(crate) fn blocks_with(number: &str) -> Vec<String> {
 }
 
 /// Whether a number goes on after `end` with a part of its own, as in `13-703, -705`, `13-703 to -705` or `2-19- 119`.
-fn has_later_part(text: &str, end: usize, skip_printed: Skip) -> bool {
+fn has_later_part(text: &str, end: usize) -> bool {
     let skip =
         |at: usize, words: &[&str]| word_end(text, at, words).map_or(at, |end| skip_printed(text, end));
     let next = skip_printed(text, end);
@@ -88,6 +88,63 @@ fn has_later_part(text: &str, end: usize, skip_printed: Skip) -> bool {
 
 fn without_letter(number: &str) -> &str {
     number.trim_end_matches(|last: char| last.is_ascii_alphabetic())
+}
+
+/// The two numbers of a member such as `101-120`, if it is only digits around one dash.
+fn two_numbers(number: &str) -> Option<[&str; 2]> {
+    let (low, high) = number.split_once(DASHES)?;
+    [low, high].iter().all(|it| it.bytes().all(|byte| byte.is_ascii_digit())).then_some([low, high])
+}
+
+/// Whether the member at `place` is rather a section in a chapter, whose number and dash take `chapter` bytes. A
+/// neighbour in the same chapter shows that, as in `§§ 102-806, 102-807`, and so does `§§ 13-703, -705`.
+fn is_in_chapter(text: &str, members: &[Member], place: usize, chapter: usize) -> bool {
+    let number = &members[place].number;
+    let chapter = &text[number.start..number.start + chapter];
+    let near = &members[place.saturating_sub(1)..members.len().min(place + 2)];
+    near.iter().filter(|it| text[it.number.clone()].starts_with(chapter)).count() > 1
+        || (chapter.trim_end_matches(DASHES).len() < 4 && has_later_part(text, number.end))
+}
+
+/// Where the second number of each range such as `§§ 101-120` starts. These are plain however many sections they have.
+pub(super) fn plain_ends(text: &str, members: &[Member]) -> impl Iterator<Item = usize> {
+    members.iter().enumerate().filter_map(move |(place, Member { number, lead, .. })| {
+        let [low, high] = two_numbers(&text[number.clone()]).filter(|_| *lead == Lead::Several)?;
+        let is_range = low.len() >= 3 && high.len() == low.len() && high > low;
+        (is_range && !is_in_chapter(text, members, place, number.len() - high.len()))
+            .then_some(number.end - high.len())
+    })
+}
+
+/// What a list as a whole says about the dashes of its members.
+#[derive(Clone, Copy)]
+struct Setting {
+    /// It is of the United States Code, which numbers no section as `53-30`.
+    is_federal: bool,
+    /// Some member has no dash.
+    has_undashed: bool,
+    /// Its numbers only rise, as in `§§ 1-5, 7-9`, and no state's code is named before it.
+    rises: bool,
+}
+
+impl Setting {
+    fn of(text: &str, members: &[Member]) -> Self {
+        const CODE_ENDINGS: &[&str] = &["Ann.", "Code", "Law", "Laws", "Stat.", "Stats.", "Statutes", "S."];
+        let written = || members.iter().map(|member| &text[member.number.clone()]);
+        let Some(first) = members.first().filter(|_| written().any(|number| number.contains(DASHES))) else {
+            return Self { is_federal: false, has_undashed: true, rises: false };
+        };
+        let numbers = written().flat_map(|number| number.split(DASHES)).map(|it| it.parse::<u32>().ok());
+        let before = before_lead(text, first.number.start);
+        Self {
+            is_federal: follows_federal_code(text, first.number.start),
+            has_undashed: written().any(|number| !number.contains(DASHES)),
+            rises: members.len() > 1
+                && numbers.is_sorted_by(|one, next| one.is_some() && one < next)
+                && members.iter().all(|member| !member.has_subsection)
+                && !CODE_ENDINGS.iter().any(|ending| before.ends_with(ending)),
+        }
+    }
 }
 
 impl Sections {
@@ -112,28 +169,26 @@ impl Sections {
     }
 
     /// Many states write one section as `53-30`, and list them as `§§ 53-30, 54-196`. So a dash after a number that
-    /// short makes a range only where `§§` has nothing else to be plural for, or where the list `has_undashed` sections.
-    fn dashed(text: &str, members: &[Member], place: usize, has_undashed: bool, skip: Skip) -> Option<Self> {
+    /// short makes a range only where `§§` has nothing else to be plural for, or where the `setting` shows it.
+    fn dashed(text: &str, members: &[Member], place: usize, setting: Setting) -> Option<Self> {
         let Member { number: at, lead, has_subsection, .. } = &members[place];
         let number = Some(&text[at.clone()]).filter(|number| number.len() <= MAX_NUMBER_BYTES)?;
         number.match_indices(DASHES).find_map(|(dash, sign)| {
             let (low, high) = (&number[..dash], &number[dash + sign.len()..]);
             let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
             // After one `§`, only such as `1981-1988` is too unlike a state's section to be one.
-            if *lead == Lead::One && (low.len() < 4 || high.len() != low.len()) {
+            if *lead == Lead::One && !setting.is_federal && (low.len() < 4 || high.len() != low.len()) {
                 return None;
             }
             if !is_digits(low) || !is_digits(without_letter(high)) {
                 return Self::between(low, high, at.start + dash).filter(|_| low.len() >= 3);
             }
-            let near = &members[place.saturating_sub(1)..members.len().min(place + 2)];
-            let in_chapter =
-                near.iter().filter(|it| text[it.number.clone()].starts_with(&number[..dash + sign.len()]));
             let is_alone = members.len() == 1 && !has_subsection && !text[at.end..].starts_with(" et");
             let digits = without_letter(high).len();
-            let is_doubtful = digits > low.len() || (low.len() < 3 && (*has_subsection || !has_undashed));
-            let goes_on = low.len() < 4 && has_later_part(text, at.end, skip);
-            if in_chapter.count() > 1 || goes_on || (is_doubtful && !is_alone) {
+            let is_doubtful =
+                digits > low.len() || (low.len() < 3 && (*has_subsection || !setting.has_undashed));
+            let is_shown = is_alone || setting.is_federal || setting.rises;
+            if is_in_chapter(text, members, place, dash + sign.len()) || (is_doubtful && !is_shown) {
                 return None;
             }
             // `1981-86` leaves out the digits that repeat.
@@ -143,15 +198,15 @@ impl Sections {
     }
 
     /// The ranges among a list's members, in order.
-    pub fn among(text: &str, members: &[Member], skip: Skip) -> impl Iterator<Item = Self> {
-        let has_undashed = members.iter().any(|member| !text[member.number.clone()].contains(DASHES));
+    pub fn among(text: &str, members: &[Member]) -> impl Iterator<Item = Self> {
+        let setting = Setting::of(text, members);
         (0..members.len()).filter_map(move |place| {
             let number = |place: usize| &text[members[place].number.clone()];
             if members[place].ends_range {
                 return Self::between(number(place - 1), number(place), members[place - 1].number.end);
             }
             let begins_range = members.get(place + 1).is_some_and(|next| next.ends_range);
-            (!begins_range).then(|| Self::dashed(text, members, place, has_undashed, skip))?
+            (!begins_range).then(|| Self::dashed(text, members, place, setting))?
         })
     }
 

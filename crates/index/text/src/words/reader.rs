@@ -7,9 +7,9 @@ use super::{
     ascii::AsciiWord,
     boundary,
     breaks::{self, PDFIUM_HYPHEN, WORD_HYPHEN},
-    fold, is_implied, is_unspaced_word,
+    fold, inserts, is_implied, is_unspaced_word,
+    joints::Joints,
     layout::Layout,
-    marks,
     ordinary::Run,
     pages,
     pieces::{self, Pieces},
@@ -31,6 +31,8 @@ pub(super) struct Reader<'a> {
     pieces_end: usize,
     /// The start of the word before the last footnotes, if it is the first half of one.
     parted: Option<usize>,
+    /// What the last broken word is without the bracket in its second half: the `demand` of `de-` `mand[s]`.
+    stem: Option<String>,
     /// The words that are due and that the text does not write out, the last first: a range's, or a parted word's whole.
     implied: Vec<String>,
     /// How many more there may be, so that a text of nothing but ranges has hardly more words than another.
@@ -43,6 +45,7 @@ pub(super) struct Reader<'a> {
     folded: String,
     layout: Layout,
     sections: SectionNumbers,
+    joints: Joints,
 }
 
 impl<'a> Reader<'a> {
@@ -58,6 +61,7 @@ impl<'a> Reader<'a> {
             break_end: 0,
             pieces_end: 0,
             parted: None,
+            stem: None,
             implied: Vec::new(),
             room_for_implied: 1024 + text.len() / 8,
             at: 0,
@@ -66,13 +70,14 @@ impl<'a> Reader<'a> {
             folded: String::new(),
             layout: Layout::of_filing(text),
             sections: SectionNumbers::default(),
+            joints: Joints::default(),
         }
     }
 
     /// Nothing, if the next word has marks however ordinary it looks.
     #[inline(always)]
     pub fn ordinary_run(&mut self) -> Option<Run<'_>> {
-        (!self.layout.is_interrupted()).then_some(Run {
+        (!self.layout.is_interrupted() && !self.joints.awaits_letter).then_some(Run {
             text: self.quick,
             at: &mut self.at,
             last: &mut self.last,
@@ -89,6 +94,7 @@ impl<'a> Reader<'a> {
         let bytes = self.text.as_bytes();
         let is_simple = !(self.head as u8).is_ascii_digit()
             && !self.layout.is_interrupted()
+            && !inserts::may_be_bare(self.head)
             && &bytes[start..end] != b"Supp";
         // The commonest gaps need no more than a look at their own words.
         let marks = match bytes.get(previous.1..start) {
@@ -109,7 +115,10 @@ impl<'a> Reader<'a> {
         let bytes = self.text.as_bytes();
         matches!(bytes.get(previous..self.last.0), Some(b"at " | b"U.S. " | b"U. S. " | b"2d " | b"3d "))
             && (self.head as u8).is_ascii_digit()
-            && bytes.get(self.last.1) != Some(&b'(')
+            && matches!(
+                bytes[self.last.1..],
+                [b',' | b'.' | b';', b' ' | b'\n', ..] | [b'-', b'0'..=b'9', ..] | [b' ', b'(', ..]
+            )
             && self.layout.is_idle()
     }
 
@@ -118,7 +127,7 @@ impl<'a> Reader<'a> {
         let (text, (start, end)) = (self.text, self.last);
         let is_in_break = start < self.break_end;
         let is_rejoined = is_in_break && start == previous_start;
-        if is_rejoined && !self.layout.is_query {
+        if is_rejoined {
             self.sections.note_rejoined(&self.folded, end);
         }
         if (start, end) == (previous_start, previous_end) {
@@ -140,7 +149,6 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     fn marks_in_layout(&mut self, previous: Range<usize>, is_in_break: bool) -> Marks {
         let (text, (start, end)) = (self.text, self.last);
-        let is_thousands = marks::is_thousands(text, previous.clone(), start..end);
         let mut marks = self.layout.marks(text, previous.clone(), start..end, is_in_break);
         let is_ascii_number = text.as_bytes()[start].is_ascii_digit();
         let is_wide_number = !is_ascii_number && (self.head as u8).is_ascii_digit();
@@ -148,26 +156,28 @@ impl<'a> Reader<'a> {
             let gap = text.get(previous.end..start).unwrap_or_default();
             marks = marks | Marks::when(gap.trim_end().ends_with('§'), Mark::Section);
         }
-        if !self.layout.is_query {
-            let is_number = is_ascii_number || is_wide_number;
-            marks = marks | self.sections.marks(text, previous.clone(), start..end, is_number, marks);
-        }
+        let is_number = is_ascii_number || is_wide_number;
+        marks = marks | self.sections.marks(text, previous.clone(), start..end, is_number, marks);
+        marks = self.joints.marks(text, &previous, &(start..end), marks);
         if marks.has(Mark::Footnotes) {
             self.parted = breaks::is_first_half(text, &previous).then_some(previous.start);
         }
         let first_half = self.parted.take_if(|_| marks.has(Mark::Resumed));
         // Nothing may stand between a first half and its whole.
         let is_unbroken = end > self.resumes;
-        if let Some(range) = self.layout.take_range(end).filter(|_| is_unbroken && self.room_for_implied > 0)
-        {
+        let range = self.layout.take_range(end);
+        range.as_ref().inspect(|range| self.joints.range_dash = range.low_end);
+        if let Some(range) = range.filter(|_| is_unbroken && self.room_for_implied > 0) {
             (self.implied, self.quick) = (range.words(), &[]);
             self.room_for_implied = self.room_for_implied.saturating_sub(self.implied.len());
         } else if let Some(whole) =
             first_half.filter(|_| is_unbroken).and_then(|first| breaks::whole(text, first, start))
         {
             (self.implied, self.quick) = (vec![whole], &[]);
+        } else if let Some(stem) = self.stem.take_if(|_| start == self.resumes) {
+            (self.implied, self.quick) = (vec![stem], &[]);
         }
-        marks | Marks::when(is_thousands, Mark::Thousands)
+        marks
     }
 
     #[inline]
@@ -189,9 +199,9 @@ impl<'a> Reader<'a> {
         let last = self.quick[word.end - 1];
         let is_mixed =
             last.is_ascii_digit() != (word.head as u8).is_ascii_digit() && word.end - word.start > 2;
-        if is_mixed && self.layout.calls.may_be_glued()
-            || matches!(self.quick[word.end], PDFIUM_HYPHEN | WORD_HYPHEN)
-        {
+        let may_have_mark =
+            || self.layout.calls.may_be_glued() || self.quick[word.start + 1..word.end].contains(&b'N');
+        if is_mixed && may_have_mark() || matches!(self.quick[word.end], PDFIUM_HYPHEN | WORD_HYPHEN) {
             return None;
         }
         self.head = word.head;
@@ -222,6 +232,15 @@ impl<'a> Reader<'a> {
         }
         let bytes = self.text.as_bytes();
         if bytes[self.at - 1].is_ascii_digit()
+            && let Some(mark) = inserts::glued_start(&self.text[start..self.at])
+        {
+            self.folded.truncate(self.folded.len() - (self.at - start - mark));
+            self.at = start + mark;
+        }
+        if start >= self.pieces_end && matches!(bytes.get(self.at), Some(b'[' | b']')) {
+            self.join_bracketed_half(start);
+        }
+        if bytes[self.at - 1].is_ascii_digit()
             && start > self.resumes
             && !self.layout.is_aside_past(start)
             && let Some(number) = self.layout.calls.glued(self.text, start..self.at)
@@ -234,7 +253,7 @@ impl<'a> Reader<'a> {
         let may_be_broken = !bytes[self.at - 1].is_ascii()
             || matches!(
                 bytes.get(self.at).copied(),
-                Some(PDFIUM_HYPHEN | WORD_HYPHEN | b'-' | b'*' | b'[' | 0x80..)
+                Some(PDFIUM_HYPHEN | WORD_HYPHEN | b'-' | b'*' | b'[' | b']' | 0x80..)
             );
         // The words of a header between two halves are neither broken nor joined to the second half.
         let is_between_halves = start < self.resumes;
@@ -261,6 +280,26 @@ impl<'a> Reader<'a> {
         Some(())
     }
 
+    /// Extends the word just read over its pieces, if it is a half of a broken word, as `[q]uali` is before `-fied`.
+    /// A word can have only one pair of readings, and those of the hyphen are the ones that matter.
+    fn join_bracketed_half(&mut self, start: usize) {
+        if !breaks::begins_with_letter(&self.text[start..]) || self.layout.is_aside_past(start) {
+            return;
+        }
+        let length = self.folded.len();
+        let end = pieces::fold_rest(self.text, self.at, &mut self.folded);
+        let rest = &self.text[end..];
+        let is_first = breaks::has_hyphen(rest.strip_prefix(']').unwrap_or(rest))
+            || (self.text[..end].ends_with('\u{ad}') && rest.starts_with(char::is_whitespace))
+            || pages::page_mark_end(self.text, end)
+                .is_some_and(|at| breaks::begins_with_letter(&self.text[at..]));
+        if is_first || (start == self.resumes && start < self.break_end) {
+            self.at = end;
+        } else {
+            self.folded.truncate(length);
+        }
+    }
+
     /// Whether the word just read is in a header or footer, and another line of those follows its own.
     ///
     /// The text after them has no second half of it, and to look for one would read them all again for each hyphen.
@@ -271,7 +310,10 @@ impl<'a> Reader<'a> {
     /// The pieces of the word that has been read from `start` so far, if it has several.
     fn pieces(&self, start: usize) -> Option<Pieces> {
         let first = self.text.as_bytes()[start];
-        if first.is_ascii_digit() || is_unspaced_word(&self.folded) {
+        // The bracket of `[FN1]to` parts no word.
+        let ends_mark =
+            self.text[..start].ends_with('[') && inserts::bracketed_end(self.text, start - 1).is_some();
+        if first.is_ascii_digit() || is_unspaced_word(&self.folded) || ends_mark {
             return None;
         }
         let is_initial = first.is_ascii_alphabetic() && self.at == start + 1 && start >= self.break_end;
@@ -312,6 +354,13 @@ impl<'a> Reader<'a> {
             if end >= self.pieces_end {
                 break;
             }
+        }
+        self.stem = None;
+        if self.resumes >= self.pieces_end && self.text[end..].starts_with(['[', ']']) {
+            let length = self.folded.len();
+            end = pieces::fold_rest(self.text, end, &mut self.folded);
+            self.stem = (self.folded.len() > length && !self.layout.is_query)
+                .then(|| self.folded[..length].to_owned());
         }
         let end = self.over_soft_breaks(end);
         self.note_folded(self.last.0, end);

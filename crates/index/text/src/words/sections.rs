@@ -15,7 +15,7 @@ use super::{
     Mark, Marks,
     codes::{is_lead, names_code},
     lists::{DASHES, JOINING_WORDS, is_reporter, leading, word_end},
-    pages::{Skip, skip_printed},
+    pages::skip_printed,
 };
 
 /// No parenthesis between two sections is longer.
@@ -32,7 +32,7 @@ pub(super) struct SectionNumbers {
 }
 
 /// Whether only details and a joint stand between the section at `last` and the word at `start`.
-pub(super) fn is_joined(text: &str, last: &Range<usize>, start: usize, skip_printed: Skip) -> bool {
+pub(super) fn is_joined(text: &str, last: &Range<usize>, start: usize) -> bool {
     // A word of prose after the section ends its list.
     if let [b' ', b'b'..=b'd' | b'f'..=b'n' | b'p'..=b's' | b'u'..=b'z', ..] | [b' ', b'o', b'f', ..] =
         text.as_bytes()[last.end..start]
@@ -96,11 +96,8 @@ impl SectionNumbers {
             return Marks::NONE;
         }
         let is_listed = |last: &Range<usize>| {
-            let is_volume =
-                || word.len() <= 3 && is_reporter(text, skip_printed(text, word.end), skip_printed);
-            word.start - last.end <= MAX_BETWEEN_BYTES
-                && is_joined(text, last, word.start, skip_printed)
-                && !is_volume()
+            let is_volume = || word.len() <= 3 && is_reporter(text, skip_printed(text, word.end));
+            word.start - last.end <= MAX_BETWEEN_BYTES && is_joined(text, last, word.start) && !is_volume()
         };
         let gap = text.get(previous.end..word.start).unwrap_or_default();
         let is_led = (!gap.is_ascii() && gap.contains('§'))

@@ -6,7 +6,7 @@
 use icu_casemap::CaseMapper;
 use icu_properties::{
     CodePointMapData, CodePointSetData,
-    props::{Alphabetic, GeneralCategory, GeneralCategoryGroup, Lowercase, Script, Uppercase},
+    props::{Alphabetic, GeneralCategory, GeneralCategoryGroup, Lowercase, Script},
 };
 
 /// The letters and digits that the libraries know from Unicode 18.

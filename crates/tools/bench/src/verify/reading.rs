@@ -46,14 +46,21 @@ impl Terms {
         for (place, slot) in slots.iter().enumerate() {
             let mut longer = Vec::new();
             for (phrase, next) in phrases {
-                for spelling in slot.spellings.iter().filter(|spelling| place > 0 || !spelling.is_empty()) {
+                let spellings = slot.spellings.iter().enumerate();
+                for (number, spelling) in spellings.filter(|(_, spelling)| place > 0 || !spelling.is_empty())
+                {
                     let (mut phrase, mut next) = (phrase.clone(), next);
-                    for term in spelling.iter().map(|&id| &query.terms()[id]) {
+                    for (at, term) in spelling.iter().map(|&id| &query.terms()[id]).enumerate() {
                         let term = self.number(&Term { text: term.text.clone(), is_root: term.root });
+                        let demand =
+                            slot.demands.get(at).copied().filter(|_| number == 0).unwrap_or_default();
                         phrase.push(Step {
                             term,
                             is_page: slot.is_page,
-                            not_before: slot.not_before,
+                            has: demand.has,
+                            lacks: demand.lacks,
+                            not_before: slot.not_before.filter(|_| at + 1 == spelling.len()),
+                            leap: slot.leaps_to.filter(|_| at == 0).map(|mark| (mark, spelling.len() - 1)),
                             ..std::mem::take(&mut next)
                         });
                     }
@@ -72,13 +79,13 @@ impl Terms {
         let mut spelled = Vec::new();
         query.condition().inspect(|condition| add_spelled(condition, &mut spelled));
         let mut spellings = |phrase: &Vec<Term>| {
-            let is_written = |slots: &&&[Slot]| {
+            let is_written = |orders: &&Vec<&[Slot]>| {
                 let written =
-                    slots.iter().flat_map(|slot| &slot.spellings[0]).map(|&id| &query.terms()[id].text);
+                    orders[0].iter().flat_map(|slot| &slot.spellings[0]).map(|&id| &query.terms()[id].text);
                 written.eq(phrase.iter().map(|term| &term.text))
             };
             match spelled.iter().find(is_written) {
-                Some(slots) => self.spell(&query, slots),
+                Some(orders) => orders.iter().flat_map(|slots| self.spell(&query, slots)).collect(),
                 None => vec![
                     phrase.iter().map(|term| Step { term: self.number(term), ..Step::default() }).collect(),
                 ],
@@ -89,7 +96,7 @@ impl Terms {
             reaches: chain.reaches.clone(),
         };
         let required = wording.required.iter().map(chain).collect();
-        let excluded = wording.excluded.iter().map(|term| self.number(term)).collect();
+        let excluded = wording.excluded.iter().flat_map(|term| spellings(&vec![term.clone()])).collect();
         Meaning { required, excluded, scored: wording.scored().map(|term| self.number(term)).collect() }
     }
 
@@ -118,14 +125,30 @@ impl Terms {
     }
 }
 
-/// Adds the phrases of a condition that have other spellings. The workloads put none beside a connector.
-fn add_spelled<'a>(condition: &'a Condition, spelled: &mut Vec<&'a [Slot]>) {
+/// Adds the phrases of a condition that have other spellings or whose signs matter, each in all its orders.
+fn add_spelled<'a>(condition: &'a Condition, spelled: &mut Vec<Vec<&'a [Slot]>>) {
     match condition {
-        Condition::Has(Pattern::Spelled(slots)) => spelled.push(slots),
+        Condition::Has(pattern) => add_patterns(pattern, spelled),
         Condition::All(parts) | Condition::Any(parts) => {
             parts.iter().for_each(|part| add_spelled(part, spelled))
         }
-        Condition::Has(_) | Condition::Not(_) => {}
+        Condition::Not(inner) => add_spelled(inner, spelled),
+    }
+}
+
+fn add_patterns<'a>(pattern: &'a Pattern, spelled: &mut Vec<Vec<&'a [Slot]>>) {
+    let slots =
+        |pattern: &'a Pattern| if let Pattern::Spelled(slots) = pattern { Some(&slots[..]) } else { None };
+    match pattern {
+        Pattern::Phrase(_) => {}
+        Pattern::Spelled(slots) => spelled.push(vec![slots]),
+        // The workloads' own alternatives are single words.
+        Pattern::Either(orders) if slots(&orders[0]).is_some_and(|slots| slots.len() > 1) => {
+            spelled.push(orders.iter().filter_map(slots).collect())
+        }
+        Pattern::Either(parts) | Pattern::Chain(parts, _) => {
+            parts.iter().for_each(|part| add_patterns(part, spelled))
+        }
     }
 }
 
@@ -188,6 +211,9 @@ impl Reading {
 
     /// Whether the step's word at `place` goes on with a phrase that ends at `last`.
     fn follows(&self, last: usize, step: Step, place: usize) -> bool {
+        if let Some((mark, further)) = step.leap {
+            return (last + 1..self.length()).find(|&at| self.is(at, mark)) == Some(place + further);
+        }
         let (start, in_text) = (self.cover(place).0, self.after(last));
         let next = last + 1 + usize::from(self.is(last + 1, Mark::Rejoined));
         let is_next = match self.is(last, Mark::Aside) {
@@ -209,7 +235,10 @@ impl Reading {
                 let mut longer = Vec::new();
                 for &place in &self.places[step.term] {
                     let (start, end) = self.cover(place);
-                    if step.not_before.is_some_and(|mark| self.is(end + 1, mark)) {
+                    if step.not_before.is_some_and(|mark| self.is(end + 1, mark))
+                        || !step.has.iter().all(|mark| self.is(end, mark))
+                        || step.lacks.iter().any(|mark| self.is(end, mark))
+                    {
                         continue;
                     }
                     let may_begin = step.sign.is_none_or(|sign| self.is(start, sign))
@@ -269,7 +298,11 @@ struct Step {
     sign: Option<Mark>,
     list: Option<List>,
     is_page: bool,
+    has: Marks,
+    lacks: Marks,
     not_before: Option<Mark>,
+    /// It stands anywhere further on, so many words before the next that has the mark.
+    leap: Option<(Mark, usize)>,
 }
 
 type Phrase = Vec<Step>;
@@ -283,7 +316,7 @@ struct Linked {
 /// A [`Wording`] of numbered terms.
 pub struct Meaning {
     required: Vec<Linked>,
-    excluded: Vec<usize>,
+    excluded: Vec<Phrase>,
     pub scored: Vec<usize>,
 }
 
@@ -294,7 +327,7 @@ impl Meaning {
         let has_terms =
             |side: &Vec<Phrase>| side.iter().any(|phrase| phrase.iter().all(|step| has(&step.term)));
         self.required.iter().all(|chain| chain.sides.iter().all(has_terms))
-            && !self.excluded.iter().any(has)
+            && text.spans(&self.excluded).is_empty()
             && self.required.iter().all(|chain| text.has(chain))
     }
 }
@@ -338,6 +371,13 @@ mod tests {
             ("42 U. S. C. § 1985", "Under 42 U.S.C. §§ 1981, 1983 and 28 U.S.C. §§ 1, 1985.", false),
             ("§ 1985", "Under §§ 1981-88.", true),
             ("§ 1985", "Born in 1985.", false),
+            ("28 U. S. C. § 380", "Under U.S.C., Tit. 28, § 380.", true),
+            ("28 U. S. C. § 380", "Under sections 380 and 381 of title 28.", true),
+            ("28 U. S. C. § 380", "Under section 380 of title 18 and section 5 of title 28.", false),
+            ("28 U. S. C. § 380", "Under 28 U.S.C. § 380-1.", false),
+            ("\"fine of 500\"", "A fine of $500.", true),
+            ("\"fine of 500\"", "A fine of $500,000.", false),
+            ("\"500 fine\"", "A $1,500 fine.", false),
             ("85 Fed. Reg. 12", "See 85 Fed. Reg. 12,345.", false),
             ("5 U. S. 1", "See 5 U.S. (1 Cranch) 137.", false),
             ("\"the jury\"", "the\n8\n\u{c}Opinion of the Court\njury", true),

@@ -5,6 +5,7 @@ use crate::{
     citations::{
         locator::{Lead, is_year},
         names::{self, Book},
+        spellings,
         title::{Title, part},
     },
     written::joined,
@@ -15,6 +16,7 @@ impl Candidate<'_, '_> {
     /// people, such as `Day` and `Story`.
     pub(super) fn listed_book(&self) -> Option<Book> {
         let Title { base, series, listed } = Title::of(self.name());
+        let listed = listed.or_else(|| spellings::is_appendix(self.name()).then(|| names::name("usc"))?);
         let listed = listed.or_else(|| names::name(&joined(part(self.name(), false))))?;
         let is_one_word = !base.contains(' ') && series.is_empty();
         let is_unmistakable = UNMISTAKABLE.contains(&base.as_str());

@@ -13,8 +13,9 @@ pub(crate) use code::is_party_and_section;
 
 use super::{
     Citation, Kind,
-    locator::{LARGE_DIVISIONS, Lead, Locator, PREAMBLE, is_year, number_end},
+    locator::{LARGE_DIVISIONS, Lead, Locator, NOTES, PREAMBLE, is_year, number_end},
     names::Book,
+    spellings,
     title::{Title, has_series, is_enclosed},
 };
 use crate::{Mark, words::is_abbreviation, written::Written};
@@ -99,7 +100,19 @@ pub(super) fn find(words: &[Written<'_>]) -> Option<Citation> {
         Some((Citation { kind, length, name: start..end }, is_listed))
     });
     let best = readings.max_by_key(|(citation, is_listed)| (citation.length, *is_listed));
-    best.map(|(citation, _)| citation).or_else(|| rule(words))
+    best.map(|(citation, _)| with_note(words, citation)).or_else(|| rule(words))
+}
+
+/// Takes in the `note` of `8 U.S.C. § 1101 note`, which is another law than that section. In `§ 1983 note holder` it stays out.
+fn with_note(words: &[Written<'_>], citation: Citation) -> Citation {
+    let [note, after @ ..] = &words[citation.length..] else { return citation };
+    let is_note = note.is_one_of(NOTES)
+        && note.follows_only(",()")
+        && after.first().is_none_or(|next| {
+            !next.follows_only("") && !next.starts_with_digit() || next.gap.contains([',', ';'])
+        })
+        && spellings::is_federal_code(&words[citation.name.clone()]);
+    Citation { length: citation.length + usize::from(is_note), ..citation }
 }
 
 /// A section alone: `§ 1983`, `12(b)(6)`.

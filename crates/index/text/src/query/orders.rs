@@ -1,0 +1,69 @@
+//! The other orders in which filings give the parts of a federal code's citation.
+//!
+//! | Order | Example for `28 U.S.C. § 380` |
+//! | --- | --- |
+//! | The code first | `U.S.C., Tit. 28, § 380` |
+//! | The title first, in words | `Title 28 of the United States Code, § 380` |
+//! | The section first | `sections 47 and 380 of title 28` |
+//! | A note first, for `28 U.S.C. § 380 note` | `note following 28 U.S.C. § 380` |
+
+use super::{Demand, Slot, TermId};
+use crate::{
+    Mark, Marks,
+    citations::{self, Citation, NOTES, spellings},
+    written::Written,
+};
+
+const TITLE: &[&str] = &["title", "tit"];
+
+/// The words in the usual order, if they are a citation such as `U.S.C., Tit. 28, § 380`.
+pub(super) fn in_usual_order<'q>(words: &[Written<'q>]) -> Option<Vec<Written<'q>>> {
+    let title = words.iter().take(4).position(|word| word.is_one_of(TITLE))?;
+    let (name, [_, number, rest @ ..]) = words.split_at(title) else { return None };
+    if name.is_empty() || !spellings::is_federal_code(name) || !number.is_number() {
+        return None;
+    }
+    let mut usual = [std::slice::from_ref(number), name, rest].concat();
+    (usual[0].gap, usual[1].gap) = (name[0].gap, " ");
+    citations::find(&usual).is_some_and(|found| found.length == usual.len()).then_some(usual)
+}
+
+/// The slots of each other order, if `words` are the whole of such a citation. `usual` are its own slots, and `ids`
+/// numbers the words of a spelling.
+pub(super) fn others(
+    words: &[Written<'_>],
+    citation: &Citation,
+    usual: &[Slot],
+    mut ids: impl FnMut(&str) -> Vec<TermId>,
+) -> Vec<Vec<Slot>> {
+    let name = &words[citation.name.clone()];
+    let is_federal =
+        citation.name.start == 1 && citation.length == words.len() && spellings::is_federal_code(name);
+    // The third slot is the `§`, in whichever form.
+    let (true, [title, code, lead, section @ ..]) = (is_federal, usual) else { return Vec::new() };
+    if lead.list.is_none() || section.is_empty() {
+        return Vec::new();
+    }
+    let mut slot = |spellings: &[&str]| Slot::of(spellings.iter().map(|spelling| ids(spelling)).collect());
+    let title_word = slot(TITLE);
+    let after = |start: &[&Slot]| start.iter().copied().chain([lead]).chain(section).cloned().collect();
+    let mut others = vec![
+        after(&[code, &title_word, title]),
+        after(&[&title_word, title, &slot(&["of the", "of"]), code]),
+    ];
+    if words[words.len() - 1].is_one_of(NOTES) {
+        let (note, cited) = usual.split_last().expect("it has slots");
+        others.push([&[note.clone(), slot(&["following", "preceding", "to"])], cited].concat());
+    } else if !spellings::is_appendix(name) {
+        let mut first = section.to_vec();
+        // The words that a range implies have no mark for a title.
+        let Slot { spellings, demands, .. } = &mut first[0];
+        spellings.truncate(1);
+        demands.resize(spellings[0].len(), Demand::default());
+        demands[0].has = demands[0].has | Marks::of(Mark::Titled);
+        let titles = title_word.spellings.iter().map(|word| [&word[..], &title.spellings[0]].concat());
+        first.push(Slot { leaps_to: Some(Mark::Title), ..Slot::of(titles.collect()) });
+        others.push(first);
+    }
+    others
+}
