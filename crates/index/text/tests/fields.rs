@@ -46,11 +46,16 @@ fn operators_in_lower_case_are_read_as_they_are_beside_a_quote() {
         assert_eq!(understood(text), Ok(Some(expected.into())), "{text}");
         assert_eq!(understood(expected), Ok(Some(expected.into())));
     }
-    // As words, these would find the very filings that they exclude.
-    for text in ["ti(roe) but not lien", "title:roe and not lien", "ti(roe) not lien", "lien Not ti(roe)"] {
-        assert!(understood(text).is_err(), "{text}");
-    }
+    assert_eq!(understood("ti(roe) not lien"), Err(Problem::UnclearExclusion));
     assert_eq!(understood("lien Or ti(roe)"), Err(Problem::OptionalField));
+}
+
+#[test]
+fn a_field_can_be_excluded() {
+    for text in ["lien NOT ti(roe)", "lien Not ti(roe)", "lien AND NOT ti(roe)", "lien -ti(roe)", "lien BUT NOT ti(roe)", "NOT ti(roe) AND lien"] {
+        assert_eq!(understood(text), Ok(Some("NOT ti(roe) AND lien".into())), "{text}");
+    }
+    assert_eq!(understood("ti(roe) NOT ti(doe)"), Ok(Some("ti(roe) AND NOT ti(doe)".into())));
 }
 
 #[test]
@@ -58,8 +63,10 @@ fn a_field_that_a_hit_need_not_meet_is_refused() {
     for text in [
         "lien OR title:roe",
         "title:roe or lien",
-        "lien NOT title:roe",
-        "lien -title:roe",
+        "lien OR NOT title:roe",
+        "lien NOT title:roe OR bail",
+        "lien BUT NOT title:roe bail",
+        "lien NOT (title:roe bail)",
         "lien !title:roe",
         "lien BUT NOT bail title:roe",
         "lien % bail title:roe",

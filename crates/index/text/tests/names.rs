@@ -1,6 +1,6 @@
 //! Case names beside signs, sections and fields, and the titles that they find.
 
-use tidemark_text::{Authorities, CaseName, Fielded, Manner, Problem, Query, Sameness, Syntax};
+use tidemark_text::{Authorities, CaseName, Fielded, Manner, Problem, Query, Sameness, Syntax, unclear_ampersand};
 
 fn understood(text: &str) -> Result<String, Problem> {
     let fielded = Fielded::of(text).map_err(|error| error.problem)?;
@@ -150,22 +150,43 @@ fn an_ampersand_beside_a_legal_subject_is_no_part_of_a_name() {
     }
 }
 
-/// The first two have the shapes of `Doe v. Port & Harbor Board` and `Procter & Gamble Co. v. Doe`, and the last that of
-/// `Roe v. Wade & Blackmun`.
 #[test]
-#[should_panic(expected = "the other reading is taken")]
-fn an_ampersand_beside_a_name_is_read_as_it_is_meant() {
-    let binds = |text| Query::parse(text, Syntax::Legal).unwrap().binds();
-    let texts =
-        ["Roe v. Wade & Medical Board", "Press & Gannett Co. v. DePasquale", "Hishon v. King & Spalding"];
-    assert_eq!(texts.map(binds), [true, true, false], "the other reading is taken");
+fn an_ampersand_with_two_readings_gets_the_likelier_and_is_reported() {
+    let (name, operator) = (Some(false), Some(true));
+    for (text, binds, doubt) in [
+        ("Hishon v. King & Spalding", false, name),
+        ("HISHON V. KING & SPALDING partnership", false, name),
+        ("Reves v. Ernst & Young (1990)", false, name),
+        ("Roe v. Wade & Medical Board", false, name),
+        ("Press & Gannett Co. v. DePasquale", false, name),
+        ("Miranda v. Arizona & Escobedo", true, operator),
+        ("Roe v. Wade & Justice Blackmun", true, operator),
+        ("hishon v. king & spalding", true, operator),
+        ("bias AND Hishon v. King & Spalding", true, operator),
+        ("Hishon v. King & Spalding, 467 U.S. 69", false, None),
+        ("Roe v. Wade & Privacy", true, None),
+        ("Roe v. Wade & trimester", true, None),
+        ("Roe v. Wade & Doe v. Bolton", true, None),
+        ("Smith v. Johnson & Johnson", false, None),
+        ("Norfolk & Western R. Co. v. Ayers", false, None),
+        ("\"Hishon v. King & Spalding\"", true, None),
+        ("King & Spalding", true, None),
+    ] {
+        assert_eq!(Query::parse(text, Syntax::Legal).unwrap().binds(), binds, "{text}");
+        assert_eq!(unclear_ampersand(text, Manner::default()).map(|it| it.is_operator), doubt, "{text}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "OnlyExcludes")]
 fn a_field_with_only_an_exclusion_is_taken() {
-    let fielded = Fielded::of("ju(brennan) NOT privacy").unwrap().unwrap();
-    Query::parse(&fielded.rest, Syntax::Legal).unwrap();
+    for text in ["ju(brennan) NOT privacy", "ju(brennan) AND NOT privacy", "ju(brennan) but not privacy", "ju(brennan) % privacy", "-privacy ju(brennan)"] {
+        assert_eq!(understood(text).unwrap(), "judges:(brennan) AND NOT privacy", "{text}");
+    }
+    let manner = Manner { is_operand: true, ..Manner::default() };
+    let (rest, _) = Query::understand_as("NOT privacy", Syntax::Legal, manner).unwrap();
+    assert!(rest.only_excludes() && rest.matches("libel") && !rest.matches("privacy"));
+    // The filings that lack `privacy` would have no score, and those with `libel` would.
+    assert_eq!(understood("ju(brennan) AND (libel OR (NOT privacy))"), Err(Problem::OnlyExcludes));
 }
 
 #[test]
@@ -221,16 +242,6 @@ fn a_root_of_digits_is_taken_after_a_companys_name() {
 }
 
 #[test]
-fn a_section_that_is_numbered_by_its_title_is_not_parted_from_it() {
-    for name in ["Title XIX § 1902", "Title XVIII section 1862", "Title XVI § 1614(a)"] {
-        assert_read(&[(&format!("benefits NOT {name}"), Err(Problem::UnclearName))]);
-        assert!(understood(name).and(understood(&format!("benefits NOT \"{name}\""))).is_ok());
-    }
-    assert!(understood("bias AND Title XIX § 1983").is_ok());
-}
-
-#[test]
-#[should_panic(expected = "UnclearName")]
 fn a_section_that_is_numbered_by_its_title_goes_with_it() {
     for name in ["Title XIX § 1902", "Title XVIII section 1862", "Title XVI § 1614(a)"] {
         let query = Query::parse(&format!("benefits NOT {name}"), Syntax::Legal).unwrap();

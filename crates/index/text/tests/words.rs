@@ -81,7 +81,8 @@ fn every_character_reads_as_it_always_has() {
 fn digest_of_drawn_texts() -> u64 {
     let pieces = "the|The officer had no warrant for the search of| | | |\n|\n\n|\r\n|\u{c}|.|. |,|1|2|3|1983|-|-\n|\u{2}|¬|\u{200b}|\u{ad}|\
                   é|法|ʻ|’s|”|(|)|[|]|*|§|§§ 101-120|U.S.C.|V.|Supp|ed.|Code|ORS|See|immunity|- 2 -|Page 1 of 3|Cite as|\
-                  Opinion of the Court|Case 1 Doc Filed Page|______|&|１|and|Running Title|5 U.S. (1 Cranch) 137";
+                  Opinion of the Court|Case 1 Doc Filed Page|______|&|１|and|Running Title|5 U.S. (1 Cranch) 137|\
+                  $|,000|.00|%| dollars|(a)|FN1|[[Page 5]]| of title 18";
     let pieces = Vec::from_iter(pieces.split('|'));
     let mut random = 1_u64;
     let mut pick = |count: usize| {
@@ -169,7 +170,9 @@ fn awkward_text() -> impl Strategy<Value = String> {
 /// The same, among page marks, headers and lists.
 fn printed_text() -> impl Strategy<Value = String> {
     let piece = r"\*12|\[\*3\]|\n[1-4] |\n8\n\x0c|\x0cCite as |§§ [1-9]|, [1-9]|\([ab12]\)| \(1 Pet\.\) 2|[a-zA-J]{1,4}| |-|-\n|\u{ad}|\. |\n|\x0c|\nTHOMAS, J\.\n|’s| and |é|\[t\]|ʻ|V\. |-[1-9]|\n\n1 See |[\x02\x1f\u{fffe}\u{200b}¬]|[.,][12] | The years1|\n1See|\PC";
-    prop_oneof![awkward_text(), prop::collection::vec(piece, 0..60).prop_map(|pieces| pieces.concat())]
+    let numbered = r"[0-9]{1,3}|,000|\.00|[.,:/–$%()\[\]{}<>\\^¶§-]| |-\n|[a-zé]{1,3}|FN1?|n1|\[FN1\]|\[\[Page 5\]\]|\n\n|§§ |\([a1]\)| of title 2|U\.S\.C\.|, Tit\. | note| dollars| per cent|\*1|\PC";
+    let of = |piece| prop::collection::vec(piece, 0..60).prop_map(|pieces: Vec<String>| pieces.concat());
+    prop_oneof![awkward_text(), of(piece), of(numbered)]
 }
 
 proptest! {
@@ -192,7 +195,9 @@ proptest! {
             prop_assert!(end <= word.start);
             end = word.end;
             // In a filing, what follows initials decides whether a sentence may end among them. In a query none does.
-            prop_assert_eq!(query_words(&format!("{}.", &text[word.start..end])), [word.text]);
+            // The half of a broken word takes in its brackets.
+            let written = text[word.start..end].replace(['[', ']'], "");
+            prop_assert_eq!(query_words(&format!("{written}.")), [word.text]);
             let head = word.text.bytes().chain([0; 16]).take(16);
             prop_assert!(word.head.to_le_bytes().into_iter().eq(head));
         }

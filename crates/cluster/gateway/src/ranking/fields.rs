@@ -11,13 +11,14 @@ pub fn with_field_queries(
     roles: &FieldRoles,
 ) -> Result<Filter, ApiError> {
     let mut filter = filter.clone();
-    for FieldQuery { name, text } in queries {
+    for FieldQuery { name, text, is_excluded } in queries {
         let field = match name {
             FieldName::Title => &roles.title,
             FieldName::Citation => &roles.citation,
             FieldName::Written(name) => searchable(name, roles)?,
         };
-        filter.0.push((field.clone(), Condition::Words(text.clone())));
+        let condition = (field.clone(), Condition::Words(text.clone()));
+        filter.0.push(if *is_excluded { Filter(vec![condition]).negated() } else { condition });
     }
     Ok(filter)
 }

@@ -1,8 +1,9 @@
-//! Tells the `&` of a party's name from the operator, in a query that has no other operator.
+//! Tells the `&` of a party's name from the operator, and says where nothing can.
 
 use super::{
-    Piece, Role,
+    Kind, Piece, Role,
     case_name::{BODIES, SUFFIXES, VERSUS},
+    names,
     subjects::is_subject,
 };
 
@@ -13,6 +14,53 @@ const OTHER_BODIES: &[&str] =
     &["agency", "authority", "comrs", "council", "dept", "dist", "district", "fund", "society", "works"];
 /// Such a company is named for the places that it joins.
 const RAILROADS: &[&str] = &["r", "railroad", "railway", "rr", "ry"];
+
+/// Whether the `&` at `at` can only be a company's: `Heinszen & Co.`, `Johnson & Johnson`, `T. & S. F.`
+fn is_plainly_in_company(pieces: &[Piece<'_>], at: usize) -> bool {
+    let (Some(before), [after, ..]) = (pieces[..at].last(), &pieces[at + 1..]) else { return false };
+    after.is(SUFFIXES)
+        || after.is(PARTNERS)
+        || before.word == after.word
+        || [before.word, after.word] == ["bank", "trust"]
+        || (before.is_dotted() && after.is_dotted())
+}
+
+/// Whether the `&` at `at` ends the last party as it does a firm's name: `Hishon v. King & Spalding`. One capitalised
+/// word follows it, which is no legal subject, and no state or company is named in full before it.
+fn ends_a_firm(pieces: &[Piece<'_>], at: usize) -> bool {
+    let Some(versus) = pieces[..at].iter().rposition(|piece| piece.is(VERSUS)) else { return false };
+    let (party, [partner, rest @ ..]) = (&pieces[versus + 1..at], &pieces[at + 1..]) else { return false };
+    let is_whole = names::is_state(&Vec::from_iter(party.iter().map(|piece| piece.word)).join(" "))
+        || party.last().is_none_or(|last| last.is(SUFFIXES) || last.is(BODIES) || last.is(&["states", "us"]));
+    !is_whole
+        && party.iter().chain([partner]).all(Piece::has_capital)
+        && !is_subject(partner)
+        && rest.first().is_none_or(|next| !next.has_capital())
+}
+
+/// The offset of the first `&` that may as well be part of a case's name as an operator beside it.
+pub(crate) fn first_in_doubt(pieces: &[Piece<'_>]) -> Option<usize> {
+    let has_capitals = pieces.iter().any(Piece::has_capital);
+    let is_of_name = |piece: &Piece<'_>| piece.is_loose() && (piece.has_capital() || !has_capitals);
+    let is_in_party = |piece: &&Piece<'_>| is_of_name(piece) || piece.is(VERSUS) || piece.is(&["of", "the"]);
+    let is_in_doubt = |&at: &usize| {
+        let ([.., before], [after, ..]) = (&pieces[..at], &pieces[at + 1..]) else { return false };
+        let mut earlier = pieces[..at].iter().rev().take_while(is_in_party);
+        let mut later = pieces[at + 1..].iter().take_while(is_in_party);
+        let end = at + 1 + later.clone().count();
+        // A railroad is named for two places, and a name with its citation was likely pasted whole.
+        let is_pasted = later.clone().any(|piece| piece.is(RAILROADS))
+            || pieces.get(end).is_some_and(|next| matches!(next.role, Role::Citation(Kind::Report)));
+        // With a `v.` on both sides, it joins two cases.
+        earlier.any(|piece| piece.is(VERSUS)) != later.any(|piece| piece.is(VERSUS))
+            && is_of_name(before)
+            && is_of_name(after)
+            && !is_pasted
+            && !is_plainly_in_company(pieces, at)
+            && !is_beside_subject(pieces, at)
+    };
+    (0..pieces.len()).filter(|&at| pieces[at].role == Role::Ampersand).find(is_in_doubt).map(|at| pieces[at].place.start)
+}
 
 /// Whether the query names just one case, and each `&` stands in the name of a company, as in `coal & coke co. v. ohio`.
 pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
@@ -26,12 +74,9 @@ pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
         // No `v.` ends the last party's name, so only a company's ending tells it from a subject that follows.
         let is_bounded = pieces[at..].iter().any(|piece| piece.is(VERSUS))
             || later.clone().last().is_none_or(|last| last.is(SUFFIXES));
-        let is_company = after.is(PARTNERS)
-            || before.word == after.word
-            || [before.word, after.word] == ["bank", "trust"]
-            || (before.is_dotted() && after.is_dotted())
+        let is_company = is_plainly_in_company(pieces, at)
             || later.any(|piece| [SUFFIXES, BODIES, OTHER_BODIES].iter().any(|words| piece.is(words)));
-        is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded))
+        ends_a_firm(pieces, at) || (is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded)))
     };
     names_one_case(pieces)
         && (0..pieces.len()).filter(|&at| pieces[at].role == Role::Ampersand).all(is_in_company)

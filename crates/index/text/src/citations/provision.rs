@@ -78,7 +78,6 @@ pub(super) fn find(pieces: &[Piece<'_>]) -> Vec<Compound> {
         end = start + 2;
         // `Fourth Amendment § 1983` is two provisions.
         let mut takes_section = is_division(&pieces[start..]) && !pieces[start].is(SECTION_WORDS);
-        let mut doubt = Doubt::None;
         while let Some(next) = pieces.get(end).filter(|next| next.follows_only(".,")) {
             let is_signed = next.role == Role::Citation(Kind::Law) && next.text.starts_with('§');
             let is_section = is_signed || next.is(SECTION_WORDS);
@@ -91,17 +90,10 @@ pub(super) fn find(pieces: &[Piece<'_>]) -> Vec<Compound> {
             if !goes_on || !(is_signed || is_division(&pieces[end..])) {
                 break;
             }
-            // These may be meant as two.
-            if is_section
-                && pieces[start].is(&["title"])
-                && number.get(..4).is_some_and(|it| is_of_title(it, pieces[start + 1].word))
-            {
-                doubt = Doubt::Ends;
-            }
             takes_section = false;
             end += if is_signed { 1 } else { 2 };
         }
-        found.push(Compound::of(&pieces[start..end], Role::Citation(Kind::Law), doubt));
+        found.push(Compound::of(&pieces[start..end], Role::Citation(Kind::Law), Doubt::None));
     }
     found
 }

@@ -52,7 +52,7 @@ pub enum Problem {
     #[error("ranges, functions and such fields cannot be searched in the text; use `filter` for fields")]
     Field,
     #[error(
-        "a field must be required of every hit, so it cannot stand in a group, or beside OR, NOT or a connector; put those inside it, as in title:(roe OR doe)"
+        "a field must be required of every hit or excluded by a NOT of its own, so it cannot stand in a group, or beside OR or a connector; put those inside it, as in title:(roe OR doe)"
     )]
     OptionalField,
     #[error(

@@ -1,6 +1,6 @@
 //! Takes a query's conditions on fields out of it: `title:(miranda AND arizona)`, `judges:scalia`, `ti(miranda)`.
 //!
-//! They restrict the search as a filter does, and add nothing to a score. So each must be required of every hit.
+//! They restrict the search as a filter does, and add nothing to a score. So each must be required of every hit, or excluded from all.
 
 use super::{
     Manner, Problem, Query, QueryError, Syntax, citations_in,
@@ -28,6 +28,8 @@ pub struct FieldQuery {
     pub name: FieldName,
     /// It parses in the legal syntax, and has a word.
     pub text: String,
+    /// No value may match it, as in `privacy NOT ju(brennan)`.
+    pub is_excluded: bool,
 }
 
 /// A query's conditions on fields, and the rest of it.
@@ -55,18 +57,20 @@ impl Fielded {
         let (before, from) = self.rest.split_at(start);
         let (name, value) = name_and_value(from).ok_or(Problem::Field)?;
         let (written, after) = value.split_at(value_length(value).ok_or(Problem::UnclosedParenthesis)?);
-        let previous = last_stretch(before);
         let next = after.split_whitespace().next().unwrap_or_default();
+        let exclusion = before_exclusion(before, next.is_empty());
+        let before = exclusion.unwrap_or(before);
+        let previous = last_stretch(before);
         if !is_at_top(before) || [previous, next].into_iter().any(may_be_optional) || is_exclusion(previous) {
             return Err(Problem::OptionalField);
         }
         if is_cut_short(value, written.len()) {
             return Err(Problem::PartlyInField);
         }
-        self.fields.push(FieldQuery { name, text: checked(written)? });
+        self.fields.push(FieldQuery { name, text: checked(written)?, is_excluded: exclusion.is_some() });
 
         // An `AND` that joins it to the rest goes with it.
-        let mut taken = start..self.rest.len() - after.len();
+        let mut taken = before.len()..self.rest.len() - after.len();
         let is_last = next.is_empty();
         if is_and(next) && (previous.is_empty() || is_and(previous)) {
             taken.end += after.len() - after.trim_start().len() + next.len();
@@ -80,10 +84,13 @@ impl Fielded {
 
     /// `rest` is how the rest of the query was understood.
     pub fn understood(&self, rest: &str) -> String {
-        let written = self.fields.iter().map(|FieldQuery { name, text }| match name {
-            FieldName::Written(name) => format!("{name}:({text})"),
-            FieldName::Title => format!("ti({text})"),
-            FieldName::Citation => format!("ci({text})"),
+        let written = self.fields.iter().map(|FieldQuery { name, text, is_excluded }| {
+            let not = if *is_excluded { "NOT " } else { "" };
+            match name {
+                FieldName::Written(name) => format!("{not}{name}:({text})"),
+                FieldName::Title => format!("{not}ti({text})"),
+                FieldName::Citation => format!("{not}ci({text})"),
+            }
         });
         let rest = Some(rest.trim().to_owned()).filter(|rest| !rest.is_empty());
         let parts = Vec::from_iter(written.chain(rest));
@@ -197,6 +204,22 @@ fn is_at_top(before: &str) -> bool {
     depths(before).last().is_none_or(|(_, depth)| depth == 0)
         && !words.iter().any(|word| word.starts_with('%'))
         && !words.windows(2).any(is_but_not)
+}
+
+/// The text before the operator that excludes just the field after it, if `before` ends in one. `BUT NOT` excludes all
+/// that follows, so the field must be the last.
+fn before_exclusion(before: &str, is_last: bool) -> Option<&str> {
+    let without = |text: &'_ str, word: &str| {
+        let rest = text.strip_suffix(word)?;
+        (rest.is_empty() || rest.ends_with(char::is_whitespace)).then_some(rest.len())
+    };
+    let trimmed = before.trim_end();
+    let all_after = || without(trimmed, "%").or_else(|| without(before[..without(trimmed, "NOT")?].trim_end(), "BUT"));
+    let end = match all_after() {
+        Some(end) => is_last.then_some(end),
+        None => without(trimmed, "NOT").or_else(|| without(before, "-")),
+    };
+    Some(&before[..end?])
 }
 
 fn is_and(word: &str) -> bool {

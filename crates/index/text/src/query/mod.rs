@@ -31,6 +31,7 @@ pub use authorities::{Authorities, Citing, Meaning, Reference, citations_in};
 
 pub use error::{Problem, QueryError};
 pub use fields::{FieldName, FieldQuery, Fielded};
+pub use reading::{Ampersand, unclear_ampersand};
 pub use slot::{Demand, Slot};
 pub(crate) use spelling::{NAME_WORDS, RAILROAD};
 use terms::Terms;
@@ -115,7 +116,7 @@ pub enum Reach {
     Same(Unit),
 }
 
-/// A parsed query. Every document that it matches holds at least one term that scores.
+/// A parsed query. Every document that it matches holds at least one term that scores, unless it [only excludes](Self::only_excludes).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     terms: Vec<Term>,
@@ -242,6 +243,11 @@ impl Query {
     /// Whether it has a `NOT`, so that a text can stop matching by growing.
     pub fn excludes(&self) -> bool {
         self.condition.as_ref().is_some_and(Condition::excludes)
+    }
+
+    /// Whether it is the `NOT privacy` of `ju(brennan) NOT privacy`. Its matches have no score, and can only be listed.
+    pub fn only_excludes(&self) -> bool {
+        self.excludes() && self.terms.iter().all(|term| term.repeats == 0)
     }
 
     /// Whether a document with this text matches.

@@ -72,7 +72,9 @@ pub(super) fn parse_legal(
     if let Some((at, _)) = parser.tokens.next() {
         return Err(QueryError::new(text, at, Problem::UnopenedParenthesis));
     }
-    if !finds_something(&condition) {
+    // Beside a field, that field says what to find.
+    let is_beside_field = parser.terms.is_operand && parser.terms.list.iter().all(|term| term.repeats == 0);
+    if !finds_something(&condition) && !is_beside_field {
         return Err(QueryError::new(text, 0, Problem::OnlyExcludes));
     }
     if let Some(understood) = understood {
@@ -203,7 +205,8 @@ impl Parser<'_> {
     }
 
     fn query(&mut self) -> Result<Part, QueryError> {
-        let mut parts = vec![self.all()?];
+        let follows_field = self.terms.is_operand && self.depth == 0 && matches!(self.tokens.peek(), Some((_, Token::ButNot)));
+        let mut parts = if follows_field { Vec::new() } else { vec![self.all()?] };
         while self.take(&Token::ButNot) {
             parts.push(self.negated(Self::all)?);
         }

@@ -5,7 +5,7 @@
 //! its names as items, and that reading stands only if an operator is left.
 
 use super::{
-    Problem, QueryError, cited,
+    Manner, Problem, QueryError, cited,
     lexer::{Token, tokenize},
     lower_case, sentence,
     terms::Terms,
@@ -28,6 +28,23 @@ pub(super) fn read(text: &str, terms: Terms) -> Result<Reading, QueryError> {
         Some(at) => Err(QueryError::new(text, at, Problem::UnclearAmpersand)),
         None => Ok(reading),
     }
+}
+
+/// An `&` beside a case name that has two fair readings, and the one that was taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ampersand {
+    /// Counted in code points, from 1.
+    pub character: usize,
+    /// Otherwise it was read as part of the name.
+    pub is_operator: bool,
+}
+
+/// For a text in the legal syntax. `Hishon v. King & Spalding` has the shape of `Roe v. Wade & Blackmun`.
+pub fn unclear_ampersand(text: &str, manner: Manner) -> Option<Ampersand> {
+    let loose = text.contains('&').then(|| tokenize(text, Terms::of(manner), &[]))?.ok()?;
+    let at = ampersands::first_in_doubt(&loose.pieces(text))?;
+    let is_operator = with_names(text, loose).ok()?.tokens.contains(&(at, Token::And));
+    Some(Ampersand { character: text[..at].chars().count() + 1, is_operator })
 }
 
 fn with_names(text: &str, mut loose: Reading) -> Result<Reading, QueryError> {

@@ -443,7 +443,9 @@ impl<'a, 'q> Cited<'a, 'q> {
     /// Whether the word at `place` matches only as a whole number. The shape of a reporter's citation or of a docket number
     /// tells enough, and a text may have a pin or a footnote's number against it: `410 U.S. 113,120`.
     fn needs_whole(&self, place: usize) -> bool {
-        let is_law = self.citation.kind == Kind::Law || self.words[0].marks.has(Mark::MaybeSection);
+        // The number of `section 20-54` has a docket's shape.
+        let is_section = self.citation.kind == Kind::Docket && self.words[0].marks.has(Mark::MaybeSection);
+        let is_law = self.citation.kind == Kind::Law || is_section;
         is_law && !(self.has_volume() && place == self.start)
     }
 

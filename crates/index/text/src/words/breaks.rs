@@ -41,6 +41,8 @@ pub(super) fn break_after(text: &str, end: usize) -> Option<Break> {
     let (rest, is_soft) = match text[end..].strip_prefix(HYPHENS) {
         Some(rest) => (rest, false),
         None if text[..end].ends_with('\u{ad}') => (&text[end..], true),
+        // Footnotes' numbers follow whole words.
+        None if matches!(text.as_bytes()[end..], [b'[', b'0'..=b'9', ..]) => return None,
         None => return resuming(pages::mark_end(text, end)?),
     };
     let resumes = pages::skip_printed(text, text.len() - rest.len());
