@@ -7,9 +7,9 @@ It loads one sixth of the opinions into a cluster, draws queries from their text
 Regular expressions say which opinions have what was asked for. They share no code with Tidemark. The rules
 for words were tuned on part 0.
 
-An opinion is *true* if it has the form as the query writes it. A hit is *wrong* if it has neither that form nor
-another that means the same, such as `$1,000.00`, or `§ 8(a)(1) and (3)` for `§ 8(a)(3)`. *Unlike* counts those
-other forms as wrong too. It fails if 1% of a kind's hits are wrong, or if 2% of its true ones are missed.
+An opinion is *true* if it has the form as the query writes it. A hit is *wrong* if it has neither that form
+nor another that means the same, such as `$1,000.00`, or `§ 8(a)(1) and (3)` for `§ 8(a)(3)`. *Unlike* counts
+those other forms as wrong too. It fails if 1% of a kind's hits are wrong, or 2% of its true ones are missed.
 """
 
 import argparse
@@ -31,7 +31,7 @@ from typing import Any
 COMMIT = "7dd89911b5f10a9367af293efb5fadddabcf2d8e"
 PARTS = 6
 QUERIES_OF_A_KIND = 150
-DASH = "[-–—\x96\x97]"
+DASH = "[-\u2013\u2014\x96\x97]"
 # Spaces, with any page mark among them.
 SPACE = r"\s*(?:\*\d+\s*)?"
 # No number goes on to the left of this place, or to the right.
@@ -193,7 +193,9 @@ def judge(url: str, texts: list[str], questions: list[Question], shows: bool) ->
         unlike = found - true.keys()
         wrong = {n for n in unlike if place(it.alike, it.needle, texts[n]) is None}
         missed = true.keys() - found
-        counts.update(hits=len(found), true=len(true), unlike=len(unlike), wrong=len(wrong), missed=len(missed))
+        counts.update(
+            hits=len(found), true=len(true), unlike=len(unlike), wrong=len(wrong), missed=len(missed)
+        )
         for n in sorted(missed) if shows else ():
             print(f"  missed {it.query}: {texts[n][max(0, true[n] - 40) : true[n] + 40]!r}")
         for n in sorted(wrong) if shows else ():
@@ -213,7 +215,8 @@ def main() -> None:
     args = parser.parse_args()
 
     texts = read_opinions(args.git, args.part)
-    print(f"{len(texts)} opinions\n\n| Kind | Queries | Hits | Wrong | Unlike | True | Missed |\n{'| --- ' * 7}|")
+    print(f"{len(texts)} opinions\n")
+    print("| Kind | Queries | Hits | Wrong | Unlike | True | Missed |\n" + "| --- " * 7 + "|")
     is_sound = True
     with cluster(args.program) as url:
         load(url, texts)
@@ -222,7 +225,14 @@ def main() -> None:
             counts = judge(url, texts, questions, args.show)
             wrong, unlike = (counts[name] / counts["hits"] for name in ("wrong", "unlike"))
             missed = counts["missed"] / counts["true"]
-            cells = [len(questions), counts["hits"], f"{wrong:.2%}", f"{unlike:.2%}", counts["true"], f"{missed:.2%}"]
+            cells = [
+                len(questions),
+                counts["hits"],
+                f"{wrong:.2%}",
+                f"{unlike:.2%}",
+                counts["true"],
+                f"{missed:.2%}",
+            ]
             print(f"| `{kind}` | {' | '.join(map(str, cells))} |", flush=True)
             is_sound &= wrong < 0.01 and missed < 0.02
     if not is_sound:

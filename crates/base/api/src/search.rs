@@ -252,6 +252,8 @@ pub enum WarningCode {
     UnknownCitation,
     /// One has, but under another name than `text` gives it.
     NameDiffers,
+    /// An `&` in `text` may be part of a case's name or may mean `AND`. The message says which was taken.
+    TwoReadings,
 }
 
 impl SearchResponse {

@@ -21,8 +21,9 @@ pub use matching::Places;
 pub use name::{CaseName, Likeness, NameWord, Naming, Sameness};
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
-    Ampersand, Authorities, Citing, Condition, Connector, Demand, FieldName, FieldQuery, Fielded, Manner, Meaning,
-    Pattern, Problem, Query, QueryError, Reach, Reference, Slot, Syntax, Term, TermId, Tester, citations_in, unclear_ampersand,
+    Ampersand, Authorities, Citing, Condition, Connector, Demand, FieldName, FieldQuery, Fielded, Manner,
+    Meaning, Pattern, Problem, Query, QueryError, Reach, Reference, Slot, Syntax, Term, TermId, Tester,
+    citations_in, unclear_ampersand,
 };
 pub use snippet::{Part, Passage, Snippet, Snippets, snippet};
 pub use statistics::Statistics;

@@ -52,7 +52,14 @@ fn operators_in_lower_case_are_read_as_they_are_beside_a_quote() {
 
 #[test]
 fn a_field_can_be_excluded() {
-    for text in ["lien NOT ti(roe)", "lien Not ti(roe)", "lien AND NOT ti(roe)", "lien -ti(roe)", "lien BUT NOT ti(roe)", "NOT ti(roe) AND lien"] {
+    for text in [
+        "lien NOT ti(roe)",
+        "lien Not ti(roe)",
+        "lien AND NOT ti(roe)",
+        "lien -ti(roe)",
+        "lien BUT NOT ti(roe)",
+        "NOT ti(roe) AND lien",
+    ] {
         assert_eq!(understood(text), Ok(Some("NOT ti(roe) AND lien".into())), "{text}");
     }
     assert_eq!(understood("ti(roe) NOT ti(doe)"), Ok(Some("ti(roe) AND NOT ti(doe)".into())));

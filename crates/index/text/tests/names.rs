@@ -1,6 +1,8 @@
 //! Case names beside signs, sections and fields, and the titles that they find.
 
-use tidemark_text::{Authorities, CaseName, Fielded, Manner, Problem, Query, Sameness, Syntax, unclear_ampersand};
+use tidemark_text::{
+    Authorities, CaseName, Fielded, Manner, Problem, Query, Sameness, Syntax, unclear_ampersand,
+};
 
 fn understood(text: &str) -> Result<String, Problem> {
     let fielded = Fielded::of(text).map_err(|error| error.problem)?;
@@ -179,7 +181,13 @@ fn an_ampersand_with_two_readings_gets_the_likelier_and_is_reported() {
 
 #[test]
 fn a_field_with_only_an_exclusion_is_taken() {
-    for text in ["ju(brennan) NOT privacy", "ju(brennan) AND NOT privacy", "ju(brennan) but not privacy", "ju(brennan) % privacy", "-privacy ju(brennan)"] {
+    for text in [
+        "ju(brennan) NOT privacy",
+        "ju(brennan) AND NOT privacy",
+        "ju(brennan) but not privacy",
+        "ju(brennan) % privacy",
+        "-privacy ju(brennan)",
+    ] {
         assert_eq!(understood(text).unwrap(), "judges:(brennan) AND NOT privacy", "{text}");
     }
     let manner = Manner { is_operand: true, ..Manner::default() };

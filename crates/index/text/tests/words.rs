@@ -107,7 +107,7 @@ fn digest_of_drawn_texts() -> u64 {
 /// Once they are released, any change to them takes a new level.
 #[test]
 fn the_rules_read_as_they_always_have() {
-    assert_eq!(digest_of_drawn_texts(), 4_962_196_952_928_928_479);
+    assert_eq!(digest_of_drawn_texts(), 18_132_804_639_043_177_719);
 }
 
 #[test]

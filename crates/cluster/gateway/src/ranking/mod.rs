@@ -15,4 +15,4 @@ pub use fields::with_field_queries;
 pub use legal::{Legal, Reading, Tiers, named_cases};
 pub use merge::{Merged, Order, Ranked, first_depth, likely_hits};
 pub use plan::{Plan, check_new_filter, check_timeout, checked_filter, parse_query, split_fields};
-pub use wordless::asks_for_everything;
+pub use wordless::ranks_nothing;

@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_api::{ApiError, Ranking, SearchRequest, Syntax, Warning};
+use tidemark_api::{ApiError, Ranking, SearchRequest, Syntax, Warning, WarningCode};
 use tidemark_core::{
     Condition, Filter,
     limits::{
         MAX_CANDIDATES, MAX_HITS, MAX_PASSAGES, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING,
     },
 };
-use tidemark_text::{FieldQuery, Fielded, Manner, Query, QueryError};
+use tidemark_text::{Ampersand, FieldQuery, Fielded, Manner, Query, QueryError, unclear_ampersand};
 use tidemark_vector::Vectors;
 use tidemark_wire::map::Settings;
 
@@ -92,12 +92,23 @@ pub fn split_fields(text: &str, syntax: Option<Syntax>) -> Result<Option<Fielded
 
 /// The query, without its conditions on fields.
 pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
-    let parse = |text: &str| Query::parse(text, text_syntax(syntax));
     let query = match &split_fields(text, syntax)? {
-        Some(fielded) => parse(&fielded.rest).map(Query::binding),
-        None => parse(text),
+        Some(fielded) => fielded.parse_rest(),
+        None => Query::parse(text, text_syntax(syntax)),
     };
     query.map(Arc::new).map_err(refusal)
+}
+
+fn two_readings(Ampersand { character, is_operator }: Ampersand) -> Warning {
+    let message = match is_operator {
+        true => "was read as AND. If it is part of the case's name, put the name in quotes",
+        false => "was read as part of the case's name. If both its sides are to be required, write AND",
+    };
+    Warning {
+        code: WarningCode::TwoReadings,
+        field: None,
+        message: format!("The & at character {character} {message}."),
+    }
 }
 
 fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, ApiError> {
@@ -161,7 +172,7 @@ impl Plan {
             request.text = Some(fielded.rest.clone());
         }
         let manner = Manner { plurals: request.plurals, is_operand: fielded.is_some() };
-        let lists_by_filter = wordless::lists_by_filter(&request, fielded.is_some())?;
+        let lists_by_filter = wordless::lists_by_filter(&request, fielded.as_ref())?;
         let limit = check_range("limit", request.limit(), MAX_HITS as u64)? as usize;
         let candidates = check_range("candidates", request.candidates(), MAX_CANDIDATES as u64)? as u32;
         let timeout = check_timeout(&request)?;
@@ -194,7 +205,8 @@ impl Plan {
         });
         let warning = match &read {
             Ok(Some((query, _))) if query.terms().is_empty() => wordless::judge(&request, lists_by_filter)?,
-            _ => None,
+            _ if syntax == tidemark_text::Syntax::Plain => None,
+            _ => request.text.as_deref().and_then(|text| unclear_ampersand(text, manner)).map(two_readings),
         };
         let mut exhaustive = Exhaustive::take_from(&mut request, lists_by_filter)?;
         let vector = request.vector.map(|vector| quantize("vector", vector.checked(dense_dims)?, dense_dims));
@@ -214,7 +226,8 @@ impl Plan {
         };
         let fields = fielded.as_ref().map(|fielded| fielded.understood(""));
         let text = request.text.as_deref().unwrap_or_default();
-        let mut reading = query.map(|query| Reading::new(text, syntax, query, manner, is_legal));
+        let is_ranked = is_legal && !query.as_ref().is_some_and(Query::only_excludes);
+        let mut reading = query.map(|query| Reading::new(text, syntax, query, manner, is_ranked));
         let as_written = reading.as_ref().map(|reading| reading.query.clone());
         let listing =
             (&as_written, fields, &filter, order, same_revision, is_legal, plurals, since, &collapse);

@@ -59,7 +59,10 @@ pub(crate) fn first_in_doubt(pieces: &[Piece<'_>]) -> Option<usize> {
             && !is_plainly_in_company(pieces, at)
             && !is_beside_subject(pieces, at)
     };
-    (0..pieces.len()).filter(|&at| pieces[at].role == Role::Ampersand).find(is_in_doubt).map(|at| pieces[at].place.start)
+    (0..pieces.len())
+        .filter(|&at| pieces[at].role == Role::Ampersand)
+        .find(is_in_doubt)
+        .map(|at| pieces[at].place.start)
 }
 
 /// Whether the query names just one case, and each `&` stands in the name of a company, as in `coal & coke co. v. ohio`.
@@ -76,7 +79,8 @@ pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
             || later.clone().last().is_none_or(|last| last.is(SUFFIXES));
         let is_company = is_plainly_in_company(pieces, at)
             || later.any(|piece| [SUFFIXES, BODIES, OTHER_BODIES].iter().any(|words| piece.is(words)));
-        ends_a_firm(pieces, at) || (is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded)))
+        ends_a_firm(pieces, at)
+            || (is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded)))
     };
     names_one_case(pieces)
         && (0..pieces.len()).filter(|&at| pieces[at].role == Role::Ampersand).all(is_in_company)

@@ -82,6 +82,12 @@ impl Fielded {
         Ok(())
     }
 
+    /// The rest as a query, which every hit must match.
+    pub fn parse_rest(&self) -> Result<Query, QueryError> {
+        let terms = Terms::of(Manner { is_operand: true, ..Manner::default() });
+        Query::parse_into(&self.rest, Syntax::Legal, terms, false, None).map(Query::binding)
+    }
+
     /// `rest` is how the rest of the query was understood.
     pub fn understood(&self, rest: &str) -> String {
         let written = self.fields.iter().map(|FieldQuery { name, text, is_excluded }| {
@@ -214,7 +220,8 @@ fn before_exclusion(before: &str, is_last: bool) -> Option<&str> {
         (rest.is_empty() || rest.ends_with(char::is_whitespace)).then_some(rest.len())
     };
     let trimmed = before.trim_end();
-    let all_after = || without(trimmed, "%").or_else(|| without(before[..without(trimmed, "NOT")?].trim_end(), "BUT"));
+    let all_after =
+        || without(trimmed, "%").or_else(|| without(before[..without(trimmed, "NOT")?].trim_end(), "BUT"));
     let end = match all_after() {
         Some(end) => is_last.then_some(end),
         None => without(trimmed, "NOT").or_else(|| without(before, "-")),

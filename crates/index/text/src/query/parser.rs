@@ -205,7 +205,9 @@ impl Parser<'_> {
     }
 
     fn query(&mut self) -> Result<Part, QueryError> {
-        let follows_field = self.terms.is_operand && self.depth == 0 && matches!(self.tokens.peek(), Some((_, Token::ButNot)));
+        let follows_field = self.terms.is_operand
+            && self.depth == 0
+            && matches!(self.tokens.peek(), Some((_, Token::ButNot)));
         let mut parts = if follows_field { Vec::new() } else { vec![self.all()?] };
         while self.take(&Token::ButNot) {
             parts.push(self.negated(Self::all)?);

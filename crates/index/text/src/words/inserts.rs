@@ -34,8 +34,10 @@ fn is_bare(word: &str) -> bool {
 /// Where the `FN1` of a word such as `causeFN1` starts.
 pub(super) fn glued_start(word: &str) -> Option<usize> {
     let start = word.trim_end_matches(|last: char| last.is_ascii_digit()).strip_suffix("FN")?.len();
-    (word.starts_with(|first: char| first.is_ascii_alphabetic()) && word[..start].ends_with(|last: char| last.is_ascii_lowercase()) && is_bare(&word[start..]))
-        .then_some(start)
+    (word.starts_with(|first: char| first.is_ascii_alphabetic())
+        && word[..start].ends_with(|last: char| last.is_ascii_lowercase())
+        && is_bare(&word[start..]))
+    .then_some(start)
 }
 
 /// Whether the text between the brackets is a mark's. In parentheses, only a footnote's can be told from prose.

@@ -50,7 +50,7 @@ impl Attempt<'_> {
     ) -> Vec<Warning> {
         let plan = self.plan;
         let is_unmatched = hits.is_empty() && !applied.0.is_empty();
-        let unseen = self.unseen_fields(hits);
+        let unseen = self.unseen_fields(applied, hits);
         if !is_unmatched && !has_parts(&plan.filter) && unseen.is_empty() {
             return Vec::new();
         }
@@ -135,13 +135,18 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// The fields that the search sorts or collapses by, and that its first hit lacks.
-    fn unseen_fields(&self, hits: &[Hit]) -> BTreeSet<&String> {
+    /// The fields that the search sorts, collapses or excludes by, and that its first hit lacks.
+    fn unseen_fields<'f>(&'f self, applied: &'f Filter, hits: &[Hit]) -> BTreeSet<&'f String> {
+        let excluded = applied.0.iter().filter_map(|(_, condition)| match condition {
+            Condition::Not(Filter(inner)) if let [(field, Condition::Words(_))] = &inner[..] => Some(field),
+            _ => None,
+        });
         let sort = self.plan.exhaustive.iter().flat_map(|wanted| &wanted.sort).map(|(field, _)| field);
         let grouped = self.plan.collapse.iter().filter_map(|fields| fields.first());
         let mut fields = BTreeSet::from_iter(
             sort.filter(|&field| ![PageWanted::ORDER_OF_IDS, PageWanted::BEST_FIRST].contains(&&**field))
-                .chain(grouped),
+                .chain(grouped)
+                .chain(excluded),
         );
         fields.retain(|&field| {
             hits.first().is_some_and(|hit| !Filter::read_fields(hit.fields.json()).contains_key(field))

@@ -8,7 +8,7 @@ use std::{
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::ranking::{asks_for_everything, split_fields};
+use crate::ranking::{ranks_nothing, split_fields};
 
 /// The search as it was sent, but for the parts that would show what is sealed, or be misread.
 pub fn stated(request: Box<RawValue>) -> Box<RawValue> {
@@ -17,9 +17,8 @@ pub fn stated(request: Box<RawValue>) -> Box<RawValue> {
     };
     let has = |key| parts.get(key).is_some_and(|value| value.get() != "null");
     let text = parts.get("text").and_then(|text| serde_json::from_str::<String>(text.get()).ok());
-    let text = text.map(|text| split_fields(&text, None).ok().flatten().map_or(text, |fielded| fielded.rest));
-    let is_sorted =
-        has("sort") || has("since") || (!has("vector") && text.as_deref().is_none_or(asks_for_everything));
+    let is_listed = |text: &str| ranks_nothing(text, split_fields(text, None).ok().flatten().as_ref());
+    let is_sorted = has("sort") || has("since") || (!has("vector") && text.as_deref().is_none_or(is_listed));
     // A sorted page's cursor has the key and the sort value of the hit before the page, which may be sealed by now.
     let cursor = (is_sorted && has("cursor")).then(|| json("withheld"));
     let filter = parts.get("filter").and_then(|filter| listed_if_a_field_repeats(filter));
