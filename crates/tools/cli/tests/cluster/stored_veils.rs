@@ -103,13 +103,16 @@ impl Stored {
         view
     }
 
-    /// Every hit is one that the receipt had, bit for bit. Of those, only the `excused` may be gone.
-    async fn assert_receipts(&self, cluster: &Cluster, old: &Value, excused: &BTreeSet<String>) {
+    /// Every hit is one that the receipt had, bit for bit. Only the `excused` may be gone.
+    async fn assert_receipts(&self, what: &str, cluster: &Cluster, old: &Value, excused: &BTreeSet<String>) {
         for (receipt, old) in items(&self.record["receipts"]).iter().zip(items(&old["opened"])) {
             let opened = cluster.post("/v1/receipts/open", json!({"receipt": receipt})).await.unwrap();
             let hits = items(&opened["hits"]);
-            let is_due = |hit: &&Value| hits.contains(hit) || !excused.contains(hit["id"].as_str().unwrap());
-            assert_eq!(Vec::from_iter(hits), Vec::from_iter(items(old).iter().filter(is_due)));
+            let (kept, gone): (Vec<_>, Vec<_>) = items(old).iter().partition(|hit| hits.contains(hit));
+            let gone = BTreeSet::from_iter(gone.iter().map(|hit| hit["id"].as_str().unwrap().to_owned()));
+            assert_eq!(&gone - excused, BTreeSet::new(), "{what}");
+            let gained = Vec::from_iter(hits.iter().filter(|hit| !kept.contains(hit)).map(|hit| &hit["id"]));
+            assert!(hits.iter().eq(kept), "{what}: a receipt gains {gained:?}");
         }
     }
 
@@ -171,10 +174,11 @@ async fn the_upgrade_shows_nothing_that_was_hidden_and_lists_what_it_withholds()
             assert_eq!(revisions(&now), revisions(old), "{index} holds what it held");
         }
         stored.assert_holds().await;
-        stored.assert_receipts(cluster, old, &newly_withheld()).await;
+        stored.assert_receipts("upgraded", cluster, old, &newly_withheld()).await;
 
         let listed = stored.withheld(cluster).await;
-        assert!(listed.is_superset(&(&newly_withheld() | &strings(&old["doubts"]))), "{listed:?}");
+        let unlisted = &(&newly_withheld() | &strings(&old["doubts"])) - &listed;
+        assert_eq!(Vec::from_iter(unlisted), ["early-refilled-match"], "0.5.0 has erased all of that one");
         let is_counted =
             async || (cluster.get("/v1/status").await.ok()?["doubts"] == listed.len()).then_some(());
         eventually("the status counts the withheld filings", is_counted).await;
@@ -187,7 +191,10 @@ async fn the_upgrade_shows_nothing_that_was_hidden_and_lists_what_it_withholds()
         stored.cluster.start_stopped().await;
     }
     stored.deliver_history(&stored.cluster, "keyword").await;
-    stored.assert_holds().await;
+    assert_shows_no_more("delivered again", &stored.view(&stored.cluster, None).await, stored.last());
+    for (label, old) in stored.record["holds"].as_object().unwrap() {
+        assert_shows_no_more(label, &stored.view(&stored.cluster, Some(&old["at"])).await, old);
+    }
     stored.cluster.kill_all().await;
 }
 
@@ -203,7 +210,7 @@ async fn a_higher_revision_and_a_release_bring_back_each_filing_and_none_of_its_
 
     assert_eq!(stored.view(cluster, None).await["shown"], stored.last()["shown"]);
     stored.assert_holds().await;
-    stored.assert_receipts(cluster, stored.last(), &newly_withheld()).await;
+    stored.assert_receipts("released", cluster, stored.last(), &newly_withheld()).await;
     stored.cluster.kill_all().await;
 }
 
@@ -243,7 +250,10 @@ async fn restores_and_imports_of_its_files_show_nothing_that_was_hidden() {
         assert_shows_no_more(way, &now, old);
         let hidden = &strings(&old["shown"]) - &strings(&now["shown"]);
         assert_eq!(&hidden - &newly_withheld(), BTreeSet::new(), "{way}");
-        stored.assert_receipts(&new, old, &newly_withheld()).await;
+        // A rule also catches the earlier backup's first revisions, of filings that left its docket later.
+        let excused =
+            &newly_withheld() | &["late-moved-out", "late-traced-redacted"].map(String::from).into();
+        stored.assert_receipts(way, &new, old, &excused).await;
 
         stored.release(&new, &hidden, &["--whole"]).await;
         assert_shows_no_more(way, old, &stored.view(&new, None).await);
