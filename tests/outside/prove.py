@@ -86,9 +86,10 @@ def of_clerks(lie: Lie) -> Lie:
     )
 
 
-def settled_as(finding: str, other: str) -> Lie:
-    """The cluster has then done what `finding` does, where the admin asked for `other`."""
-    return lambda record: record["finding"] == finding and record.update(finding=other)
+def release_too_much(record: Json) -> None:
+    """As if each whole release had been one of the next revision alone."""
+    if record["finding"] == "whole":
+        record.update(finding="public", revision=record["revision"] + 1)
 
 
 def release_earlier_views(record: Json) -> None:
@@ -249,7 +250,7 @@ LIES: dict[str, Lie] = {
     "withheld.cited_match": keep_cited_hits,
     "withheld.text": read_drafts("index", lambda draft: draft or 0),
     "withheld.vectors": read_drafts("index", lambda draft: draft or 0),
-    "withheld.vectors, below a release": settled_as("whole", "public"),
+    "withheld.vectors, below a release": release_too_much,
     "withheld.released": of_clerks(in_hits(list.clear)),
     "withheld.spares_later": in_hits(list.clear),
     "withheld.told": in_answer("write", withheld=[], superseded=[], unchecked=[]),

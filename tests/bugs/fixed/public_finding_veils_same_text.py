@@ -33,7 +33,7 @@ def case():
     assert old.ids("motion", at=at) == ["a"]
     new = restored(old)
     new.client("staleness", "accept-backup", quiet=True)
-    if new.doubts():
+    if "a" in new.doubts():
         new.client("seals", "settle", "a", "--public")
     print("restored:", got := new.ids("motion"), new.read("a"), new.doubts())
     old.write(

@@ -1,5 +1,5 @@
-"""After a move, a rule is made again on the new cluster. A lift that is imported later does not end it, so a public filing is
-deleted for ever. With --control the rule is not made again."""
+"""After a move, a rule is made again on the new cluster. A lift that is imported later neither ends it nor names it, so a public
+filing is hidden. With --control the rule is not made again."""
 
 from tools_lib import CONTROL, Cluster, carry_seals, main, restored
 
@@ -16,11 +16,10 @@ def case():
         new.client(*SEAL)
     old.client("seals", "lift", old.must("GET", "/v1/seal-rules")["rules"][0]["id"])
     old.client("seals", "export", old.folder + "/lift.jsonl")
-    done = new.client("seals", "import", old.folder + "/lift.jsonl", check=False)
-    if done.returncode:
-        assert not CONTROL
-        [rule] = new.must("GET", "/v1/seal-rules")["rules"]
-        assert done.returncode == 1 and rule["id"] in done.stderr
+    done = new.client("seals", "import", old.folder + "/lift.jsonl")
+    for rule in new.must("GET", "/v1/seal-rules")["rules"]:
+        if CONTROL or rule["id"] not in done.stdout + done.stderr:
+            return True
         new.client("seals", "lift", rule["id"])
         carry_seals(old, new)
     new.client("staleness", "accept-backup")
