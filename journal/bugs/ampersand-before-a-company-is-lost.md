@@ -16,4 +16,4 @@ The name's words then stay loose, as in 0.4.0, which loses no filing about `Jone
 **Cost.** A list of words to keep. Of 3,203 titles of the Supreme Court with `&`, 111 were refused and about 17 still are, most for an `OR`.
 
 **What remains.** `Press & Gannett Co. v. DePasquale` has the shape of `Procter & Gamble Co. v. United States`, and no list has every subject.
-`Hishon v. King & Spalding` has that of `Roe v. Wade & Blackmun`, and requires both sides. `an_ampersand_beside_a_name_is_read_as_it_is_meant` is expected to fail.
+`Hishon v. King & Spalding` has that of `Roe v. Wade & Blackmun`. Since 0.6.0 it is one name, and [the answer warns](../whole-numbers.md#the-grammar) of each such `&`.

@@ -8,6 +8,6 @@
 
 **Fix.** Beside an operator, a section whose hundreds are its title's number is refused, apart from 1981 to 1988. Reading the two as one would [change held answers](new-readings-change-holds.md).
 
-**Test.** `a_section_that_is_numbered_by_its_title_is_not_parted_from_it`.
+**Test.** `a_section_that_is_numbered_by_its_title_goes_with_it`.
 
-**Cost.** It needs quotes. `a_section_that_is_numbered_by_its_title_goes_with_it` is expected to fail.
+**Cost.** It needed quotes in 0.5.0. Since 0.6.0 it is one item.

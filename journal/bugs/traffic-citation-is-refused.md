@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** `ju(brennan) NOT privacy` is refused, since the keyword index can't list filings by what they lack. `a_field_with_only_an_exclusion_is_taken` is expected to fail.
+**What remained.** `ju(brennan) NOT privacy` was refused [until 0.6.0](../whole-numbers.md#the-grammar).

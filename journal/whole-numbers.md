@@ -1,0 +1,55 @@
+# Numbers that match whole
+
+## The problem
+
+Punctuation only separated words. So `§ 10(a)` was the phrase "10 a", `"$1,000"` was "1 000", and `§ 54` found `§ 20-54`. After `NOT`, each lost hits silently.
+Testers counted that half of the hits for ten subsections lacked the subsection.
+
+Three things had to stay. Plain words' BM25 is defined on the words as they were. Searches and writes may get no dearer. And texts are to be stored as word codes, with one code for each gap and its marks.
+
+## Options
+
+Only the last was built. The others were dropped by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| Make `1,000` and `10(a)` single words | It changes lengths and frequencies, so every plain word's score. `§ 10` would need a second word to find `§ 10(a)` |
+| Add such words beside their parts | Lengths change again, and the vocabulary grows by every amount |
+| Check each hit against its text | A count would unpack every candidate, and positions exist to avoid that |
+| One mark for "no space before it" | It can't tell `1.500` from `1,500`, nor a range from a section. And `§ 10 (a)` has a space |
+| **Marks in two strengths** | Chosen |
+
+A *sign's* mark says what is written, and a query that writes the sign demands it. `Continues` says that a number surely goes on, and forbids a match to begin or end there.
+The two are apart because some signs have two readings. The `4` of `at 113.4 The` gets only the first, so both `"113.4"` and `"at 113"` find it.
+
+The query goes through the same reader as a filing, and demands only marks that its own words got. So no table says what each form of query needs.
+
+Marks are stored as they were, as the positions of reserved words. Nearly all follow from a word's gap, so a gap's code can carry them. There are 23 now, so the code's table needs 32 bits for them.
+
+## Choices that could go either way
+
+| Choice | Reason |
+| --- | --- |
+| `"$1,000"` needs a `$` or `dollars` | Otherwise `"$5"` finds nearly every opinion |
+| It finds `$1,000.00`, whose `00` is an aside | It is the same sum, and 0.5.0 found it |
+| It does not find `$1000` | That would be a new spelling, with a word that scores |
+| A bare `500` among plain words stays a word | The contract says that any one word is enough, and a year would give every such query a condition |
+| A reporter's citation demands nothing | `410 U.S. 113,120` lacks only a space, and these are the commonest citations |
+| `§ 2000e` does not find `§ 2000e-2`, but `Rule 14` finds `Rule 14.1` | The first two are different sections. A rule's point is a part in some courts and another rule in others |
+| `.38 caliber` is not a fraction, but `.5 percent` is | People search for `38 caliber` |
+| `section 552 of title 5` is the United States Code's, with no name | Congress writes it so. A state's law that does the same is a wrong hit |
+
+## Other orders, and marks
+
+A federal citation is now one pattern for each order of its parts. `sections 47 and 380 of title 28` has any number of words between the two numbers, so the reader marks both, and the pattern leaps from one mark to the next.
+
+A word can have only one pair of readings, so `[q]uali-` `fied` could not have those of both its bracket and its hyphen. The bracket is now folded into its half. `de-` `mand[s]` also gets `demand` as an aside, which a word finds, and a phrase that ends in it does not.
+
+`Start Printed Page 5` is passed over only on a line of its own. Inside a line it begins with an ordinary word, which the fast path reads without a look.
+
+## The grammar
+
+`Hishon v. King & Spalding` has the shape of `Roe v. Wade & Blackmun`. One capitalised word after the last party is now taken as part of it, unless it is a legal subject or the party is a state or a company.
+That reading finds more, and the warning `two_readings` comes with either.
+
+`ju(brennan) NOT privacy` was refused because a filing with no word of the query has no score. It is now listed, as a field alone is. A receipt must know that, since a list's cursor names a filing.
