@@ -1,16 +1,19 @@
 //! A load of seal rules, and its check.
 //!
 //! Rules are made and lifted for one docket after another, while writers file into those very dockets and move
-//! filings out of them. Every call is repeated until it succeeds, so faults leave late copies of each kind.
+//! filings out of them, and an admin releases those. Every call is repeated until it succeeds, so faults leave late copies of each kind.
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use serde_json::{Value, json};
-use tidemark_api::{ErrorCode, Fields, Op, SealRuleRequest, SearchRequest, SearchResponse, Session};
+use tidemark_api::{
+    DoubtQuery, ErrorCode, Fields, Finding, Op, SealOrderRequest, SealRule, SealRuleRequest, SearchRequest,
+    SearchResponse, Session, SettleRequest,
+};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
 use tokio::time::Instant;
@@ -32,7 +35,8 @@ struct Filed {
 }
 
 struct Rule {
-    begun: Instant,
+    /// Otherwise it withholds only first revisions.
+    is_forever: bool,
     swept: Option<Instant>,
     lift_begun: Option<Instant>,
     /// Left out if an attempt to make the rule failed, since a late copy of that may make it again.
@@ -44,6 +48,8 @@ struct Load {
     /// By id and revision.
     filed: RefCell<BTreeMap<(String, Revision), Filed>>,
     filings: Cell<u64>,
+    /// The filings whose second revisions an admin has asked to release.
+    released: RefCell<BTreeSet<String>>,
     /// The rule for docket 1 is first.
     rules: RefCell<Vec<Rule>>,
     session: Cell<Session>,
@@ -57,6 +63,7 @@ pub async fn run(cluster: &Arc<Cluster>, seed: u64, faults: impl Future<Output =
         callers: Callers::new(cluster, seed),
         filed: RefCell::default(),
         filings: Cell::default(),
+        released: RefCell::default(),
         rules: RefCell::default(),
         session: Cell::default(),
         failures: RefCell::default(),
@@ -68,7 +75,7 @@ pub async fn run(cluster: &Arc<Cluster>, seed: u64, faults: impl Future<Output =
         Ok(())
     };
     let writers = futures::future::try_join_all((0..WRITERS).map(|_| load.file()));
-    let outcome = match futures::try_join!(faults, writers, load.seal(), load.search()) {
+    let outcome = match futures::try_join!(faults, writers, load.seal(), load.release(), load.search()) {
         Ok(_) => load.check_the_end().await,
         Err(failure) => Err(failure),
     };
@@ -113,7 +120,7 @@ impl Load {
             self.put(&id, Revision(1), docket).await?;
             if number.is_multiple_of(3) {
                 self.put(&id, Revision(2), OPEN_DOCKET).await?;
-                // The other indexes' first revisions are sealed with the keyword index's.
+                // The other indexes' first revisions are withheld with the keyword index's.
                 for index in [Index::Dense, Index::Token] {
                     self.write(index, filings::put(index, number, 2)).await?;
                 }
@@ -125,32 +132,13 @@ impl Load {
     async fn seal(&self) -> Result<(), Failure> {
         while self.callers.pause(600).await {
             let place = self.rules.borrow().len();
-            self.rules.borrow_mut().push(Rule {
-                begun: Instant::now(),
-                swept: None,
-                lift_begun: None,
-                gone: None,
-            });
+            let is_forever = place % 3 < 2;
+            self.rules.borrow_mut().push(Rule { is_forever, swept: None, lift_begun: None, gone: None });
             let (filter, attempts) = (in_docket(place as u64 + 1), Cell::new(0));
-            let add = async |client: &Client, created| {
-                let request: SealRuleRequest =
-                    serde_json::from_value(json!({"filter": filter, "created": created}))
-                        .expect("it is a request");
-                client.call(|gateway| async move { Ok(gateway.add_seal_rule(request).await?.rule) }).await
+            let rule = match is_forever {
+                true => self.make_rule(&filter, &attempts).await?,
+                false => self.make_rule_through_1(&filter, &attempts).await?,
             };
-            let make = async |client: &Client| {
-                attempts.set(attempts.get() + 1);
-                add(client, None).await
-            };
-            let rule = self.callers.insist(make).await?;
-            // A sweep that a fault has stopped answers with what it had sealed by then.
-            let finish = async |client: &Client| match add(client, Some(rule.created)).await?.swept {
-                true => Ok(()),
-                false => Err(Failure::Unknown("the sweep has not ended".into())),
-            };
-            if !rule.swept {
-                self.callers.insist(finish).await?;
-            }
             self.rules.borrow_mut()[place].swept = Some(Instant::now());
             trace::add("seal rules made".into(), 1);
             if place % 2 == 1 && self.callers.pause(600).await {
@@ -161,6 +149,79 @@ impl Load {
             }
         }
         Ok(())
+    }
+
+    async fn make_rule(&self, filter: &Value, attempts: &Cell<u32>) -> Result<SealRule, Failure> {
+        let add = async |client: &Client, created| {
+            let request: SealRuleRequest =
+                serde_json::from_value(json!({"filter": filter, "created": created}))
+                    .expect("it is a request");
+            client.call(|gateway| async move { Ok(gateway.add_seal_rule(request).await?.rule) }).await
+        };
+        let make = async |client: &Client| {
+            attempts.set(attempts.get() + 1);
+            add(client, None).await
+        };
+        let rule = self.callers.insist(make).await?;
+        // A sweep that a fault has stopped answers with what it had withheld by then.
+        let finish = async |client: &Client| match add(client, Some(rule.created)).await?.swept {
+            true => Ok(()),
+            false => Err(Failure::Unknown("the sweep has not ended".into())),
+        };
+        if !rule.swept {
+            self.callers.insist(finish).await?;
+        }
+        Ok(rule)
+    }
+
+    async fn make_rule_through_1(&self, filter: &Value, attempts: &Cell<u32>) -> Result<SealRule, Failure> {
+        let mut cursor = None;
+        loop {
+            let request: SealOrderRequest =
+                serde_json::from_value(json!({"filter": filter, "through": 1, "cursor": cursor}))
+                    .expect("it is a request");
+            let send = async |client: &Client| {
+                attempts.set(attempts.get() + u32::from(request.cursor.is_none()));
+                let request = request.clone();
+                client.call(|gateway| async move { gateway.seal(request).await }).await
+            };
+            let answer = self.callers.insist(send).await?;
+            cursor = answer.cursor;
+            if cursor.is_none() {
+                return Ok(answer.rule.expect("every answer has it"));
+            }
+        }
+    }
+
+    /// Releases the filings that have left their dockets. Nothing is tried again, so some calls land late.
+    async fn release(&self) -> Result<(), Failure> {
+        while self.callers.pause(1500).await {
+            self.settle(&self.callers.any_client(), false).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Releases some withheld filings `whole`, or else some withheld second revisions. Returns how many it chose.
+    async fn settle(&self, client: &Client, whole: bool) -> Result<usize, Failure> {
+        let (mut filings, mut query) = (Vec::new(), DoubtQuery::default());
+        loop {
+            let page = client.call(move |gateway| async move { gateway.doubts(query).await }).await?;
+            filings.extend(page.filings);
+            let Some(cursor) = page.cursor else { break };
+            query = DoubtQuery { id: None, cursor: Some(cursor) };
+        }
+        filings.retain(|it| whole || it.revision == Some(Revision(2)) && !it.only_vectors);
+        filings.truncate(SettleRequest::MAX_LOOKS);
+        self.released.borrow_mut().extend(filings.iter().filter_map(|it| it.id.clone()));
+        let (count, looks) = (filings.len(), filings.into_iter().map(|it| it.look).collect());
+        let request = SettleRequest { finding: Finding::Public, whole, looks };
+        let answer = client.call(|gateway| async move { gateway.settle(request).await }).await?;
+        if !answer.refused.is_empty() {
+            self.fail(format!("the release of {:?} was refused", answer.refused));
+        }
+        self.session.set(self.session.get().merge(answer.session));
+        trace::add("withheld filings released".into(), (count - answer.changed.len()) as u64);
+        Ok(count)
     }
 
     /// Half of the searches look back at the commits of an earlier one, which a rule binds just the same.
@@ -177,24 +238,30 @@ impl Load {
         Ok(())
     }
 
-    /// A swept rule covers every matching put, except one that may have landed after it was lifted.
+    /// A swept rule covers every matching put, except one that may have landed after it was lifted. That hides the revision in
+    /// all three indexes. A rule for ever also hides the next, unless the filing may have left the docket before it.
     fn check_nothing_sealed(&self, answer: &SearchResponse, began: Instant) {
         let (filed, rules) = (self.filed.borrow(), self.rules.borrow());
         for hit in &answer.hits {
             self.digest.borrow_mut().update(hit.id.as_bytes());
-            let put = &filed[&(hit.id.clone(), hit.revisions.keyword)];
+            let put = &filed[&(hit.id.clone(), Revision(1))];
+            let moved = filed.get(&(hit.id.clone(), Revision(2)));
             let is_sealed = rule_for(&rules, put).is_some_and(|rule| {
-                rule.swept.is_some_and(|swept| swept < began)
+                let Some(swept) = rule.swept.filter(|&swept| swept < began) else { return false };
+                let is_caught = moved.is_none_or(|moved| swept < moved.sent);
+                let hides_next = rule.is_forever && !self.released.borrow().contains(&hit.id);
+                let has_first = hit.revisions.values().any(|&it| it == Revision(1));
+                (hit.revisions.keyword == Revision(1) || is_caught && (has_first || hides_next))
                     && rule.lift_begun.is_none_or(|lift| put.saved.is_some_and(|saved| saved < lift))
             });
             if is_sealed {
-                self.fail(format!("{} is shown, though a rule has sealed docket {}", hit.id, put.docket));
+                self.fail(format!("{} is shown, though a rule withholds docket {}", hit.id, put.docket));
             }
         }
         trace::add("hits judged against seal rules".into(), answer.hits.len() as u64);
     }
 
-    /// Also requires every filing that no rule can have sealed, and every rule that was not lifted.
+    /// Also requires every filing that no rule can have met, every rule that was not lifted, and after a release every filing.
     async fn check_the_end(&self) -> Result<(), Failure> {
         let (request, began) =
             (SearchRequest { session: Some(self.session.get()), ..everything() }, Instant::now());
@@ -203,13 +270,27 @@ impl Load {
             async |client: &Client| client.call(|gateway| async move { gateway.seal_rules().await }).await;
         let listed = self.callers.insist(list).await?.rules;
         self.check_nothing_sealed(&answer, began);
+        self.check_spared(&answer, &listed);
 
+        while self.callers.insist(async |client| self.settle(client, true).await).await? > 0 {}
+        let request = SearchRequest { session: Some(self.session.get()), ..everything() };
+        let shown =
+            self.callers.insist(async |client| client.search(request.clone()).await).await?.hits.len();
+        if shown as u64 != self.filings.get() {
+            self.fail(format!(
+                "only {shown} of {} filings are shown once all are released",
+                self.filings.get()
+            ));
+        }
+        Ok(())
+    }
+
+    fn check_spared(&self, answer: &SearchResponse, listed: &[SealRule]) {
         let (filed, rules) = (self.filed.borrow(), self.rules.borrow());
         for ((id, _), first) in filed.iter().filter(|((_, revision), _)| *revision == Revision(1)) {
             let moved = filed.get(&(id.clone(), Revision(2))).and_then(|moved| moved.saved);
             let is_spared = rule_for(&rules, first).is_none_or(|rule| {
-                moved.is_some_and(|moved| moved < rule.begun)
-                    || rule.gone.is_some_and(|gone| gone < first.sent)
+                (moved.is_some() && !rule.is_forever) || rule.gone.is_some_and(|gone| gone < first.sent)
             });
             if is_spared && !answer.hits.iter().any(|hit| hit.id == *id) {
                 self.fail(format!("{id} is hidden, though no rule covers it"));
@@ -221,7 +302,6 @@ impl Load {
                 self.fail(format!("the list of rules is wrong about docket {docket}"));
             }
         }
-        Ok(())
     }
 
     fn fail(&self, failure: String) {

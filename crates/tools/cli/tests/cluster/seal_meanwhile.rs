@@ -11,7 +11,7 @@ use tokio::{
 use crate::{
     analyst::{Desk, assert_says},
     harness::*,
-    seals::{in_docket, shown},
+    seals::{in_docket, settle_as_public, shown},
 };
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
@@ -72,32 +72,31 @@ async fn a_filing_that_leaves_the_docket_after_the_first_list_keeps_its_later_re
             cluster.load(&[0, 1].map(|rank| in_docket(rank, 2, "open"))).await;
         };
         run_held_up(&cluster, &format!("seal --where docket=sealed {extent}"), ORDER, edit_and_redact).await;
+        assert_eq!(shown(&cluster).await, names([1]), "{extent}");
+        settle_as_public(&cluster, &[0]).await;
         assert_eq!(shown(&cluster).await, names([0, 1]), "{extent}");
     };
     tokio::join!(seal("--forever"), seal("--through 5"));
 }
 
 #[tokio::test]
-async fn a_seal_that_matches_nothing_says_whether_receipts_now_withhold() {
+async fn a_seal_that_matches_nothing_warns_and_says_whether_it_made_a_rule() {
     let (cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     let line = "seal --where docket=none --through 1";
-    assert_says(
-        &desk.run(&cluster, &format!("{line} --dry-run")).await.unwrap_err(),
-        &["nothing was sealed"],
-    );
-    assert_says(
-        &desk.run(&cluster, line).await.unwrap_err(),
-        &["now withhold", "no unsealed filing matches"],
-    );
+    let said = desk.run(&cluster, &format!("{line} --dry-run")).await.unwrap();
+    assert_says(&said, &["would withhold", "no unsealed filing matches"]);
+    assert_eq!(cluster.get("/v1/seal-rules").await.unwrap()["rules"], json!([]));
+    let said = desk.run(&cluster, line).await.unwrap();
+    assert_says(&said, &["as they arrive", "no unsealed filing matches"]);
 }
 
 #[tokio::test]
-async fn a_seal_fails_if_its_last_match_goes_after_the_first_list() {
+async fn a_seal_warns_if_its_last_match_goes_after_the_first_list() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     cluster.load(&[in_docket(0, 1, "sealed")]).await;
     let redact = async || drop(cluster.write("keyword", deletes([0], 1)).await);
     let said = try_held_up(&cluster, "seal --where docket=sealed --through 5", ORDER, redact);
-    assert_says(&said.await.unwrap_err(), &["no unsealed filing matches"]);
+    assert_says(&said.await.unwrap(), &["no unsealed filing matches"]);
 }
 
 #[tokio::test]
@@ -108,7 +107,7 @@ async fn a_rule_that_seals_a_late_arrival_does_not_say_that_nothing_matches() {
     let arrive = async || drop(cluster.load(&std::mem::take(&mut arrivals)).await);
     let said = try_held_up(&cluster, "seal --where docket=sealed --forever", ORDER, arrive);
     let said = said.await.unwrap();
-    assert!(said.contains("Sealed 1 filing") && !said.contains("no unsealed filing"), "{said}");
+    assert!(said.contains("Withheld 1 filing") && !said.contains("no unsealed filing"), "{said}");
 }
 
 #[tokio::test]
@@ -127,7 +126,8 @@ async fn an_import_sweeps_for_every_rule_and_waits_for_no_revision_to_expire() {
     target.load(&Vec::from_iter(two_in_each)).await;
     target.load(&Vec::from_iter((0..RULES).map(|rank| in_docket(rank, 2, "open")))).await;
 
-    let said = desk.run(&target, "seals import seals.jsonl").await.unwrap_err();
-    assert!(said.contains("all was imported") && said.contains(&format!("{RULES} filings")), "{said}");
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    assert_eq!(shown(&target).await, names([]));
+    settle_as_public(&target, &Vec::from_iter(0..RULES)).await;
     assert_eq!(shown(&target).await, names(0..RULES));
 }

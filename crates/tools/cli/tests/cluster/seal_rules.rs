@@ -1,7 +1,8 @@
-//! How far a rule seals, and that it seals nothing once it is lifted.
+//! How far a rule reaches, and that it withholds nothing once it is lifted.
 
 mod doubts;
 mod lagging;
+mod withheld;
 
 use std::{fs, process::Stdio};
 
@@ -10,16 +11,15 @@ use tidemark_wire::map::Settings;
 use tokio::{io::AsyncWriteExt, process::Command};
 
 use crate::{
-    analyst::{Desk, assert_says},
+    analyst::Desk,
     harness::*,
-    refills::settle_as_public,
-    seals::{FOREVER, current_watermark, deleted_revision, in_docket, load_as_current, shown},
+    seals::{current_watermark, deleted_revision, in_docket, settle_as_public, shown, withheld},
 };
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
 
 #[tokio::test]
-async fn only_a_filings_newest_revision_seals_it_for_ever() {
+async fn a_match_withholds_its_filing_even_if_it_loses_and_destroys_none() {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
     cluster.load(&[0, 1, 2].map(|rank| in_docket(rank, 2, "open"))).await;
     cluster.load(&[in_docket(3, 1, "open"), in_docket(4, 1, "open")]).await;
@@ -37,8 +37,9 @@ async fn only_a_filings_newest_revision_seals_it_for_ever() {
         .await
         .unwrap();
     cluster.load(&[0, 1, 3, 4, 5].map(|rank| in_docket(rank, 3, "open"))).await;
-    assert_eq!(shown(&cluster).await, names([0, 1, 2, 3, 5]));
-    assert_eq!(deleted_revision(&cluster, 4).await, FOREVER);
+    assert_eq!((shown(&cluster).await, deleted_revision(&cluster, 4).await), (names([2]), Value::Null));
+    settle_as_public(&cluster, &[0, 1, 3, 4, 5]).await;
+    assert_eq!(shown(&cluster).await, names(0..6));
 }
 
 /// The file of a cluster that has one rule, and has sealed the filing of rank 9.
@@ -55,7 +56,7 @@ async fn an_imported_rule_leaves_the_revisions_that_have_yet_to_arrive() {
     let (target, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     export(&desk).await;
     target.load(&[in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]).await;
-    assert!(desk.run(&target, "seals import seals.jsonl").await.unwrap_err().contains("2 filings"));
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
     assert_eq!(shown(&target).await, names([]));
 
     target.load(&[in_docket(0, 1, "sealed")]).await;
@@ -118,8 +119,8 @@ async fn a_sweep_that_goes_on_does_not_make_a_lifted_rule_again() {
     let go_on = json!({"filter": filter, "created": made["rule"]["created"]});
     cluster.post("/v1/seal-rules", go_on).await.unwrap_err().assert(404, "not_found", "lifted");
     assert_eq!((rules(&cluster).await, shown(&cluster).await), (json!([]), names([0])));
-    let said = desk.run(&cluster, "seal --where docket=wide --forever").await.unwrap();
-    assert_says(&said, &["Sealed 1 filing for ever"]);
+    desk.run(&cluster, "seal --where docket=wide --forever").await.unwrap();
+    assert_eq!(withheld(&cluster).await, names([0]));
 }
 
 #[tokio::test]
@@ -133,7 +134,6 @@ async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
     seal_and_export("first").await;
     desk.run(&target, "seals import first").await.unwrap();
     tokio::join!(lift_the_first_rule(&source), lift_the_first_rule(&target));
-    desk.run(&target, "seals caught-up").await.unwrap();
     target.load(&[in_docket(0, 1, "sealed")]).await;
     let output = desk.command(&target, "seals import first --json").output().await.unwrap();
     assert_eq!(shown(&target).await, names([0]));
@@ -142,7 +142,7 @@ async fn an_import_makes_a_rule_that_was_lifted_here_only_if_it_is_newer() {
     assert_eq!((&report["rules"], report["rules_left_out"].as_array().unwrap().len()), (&json!(0), 1));
 
     seal_and_export("second").await;
-    assert!(desk.run(&target, "seals import second").await.unwrap_err().contains(&name(0)));
+    desk.run(&target, "seals import second").await.unwrap();
     assert_eq!(shown(&target).await, names([]));
 }
 
@@ -157,7 +157,7 @@ async fn another_clusters_rule_is_imported_though_one_with_its_filter_was_lifted
     target.load(&[in_docket(0, 1, "sealed")]).await;
     desk.run(&source, "seals export file").await.unwrap();
 
-    assert!(desk.run(&target, "seals import file").await.unwrap_err().contains(&name(0)));
+    desk.run(&target, "seals import file").await.unwrap();
     target.load(&[in_docket(1, 1, "sealed")]).await;
     assert_eq!(shown(&target).await, names([]));
     target.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "open")]).await;
@@ -177,23 +177,20 @@ async fn an_imported_rule_can_be_made_again_though_a_new_filter_may_not_have_its
         .unwrap();
     desk.run(&cluster, &seal).await.unwrap();
     let again = cluster.post("/v1/seal-rules", json!({"filter": filter})).await.unwrap();
-    assert_eq!((&again["rule"]["swept"], &again["rule"]["imported"]), (&json!(true), &Value::Null));
+    assert_eq!(json!([again["rule"]]), rules(&cluster).await);
+    assert_eq!(again["rule"]["swept"], true);
 }
 
 #[tokio::test]
-async fn a_gateway_that_knew_a_rule_as_imported_sees_that_it_was_made_again() {
-    let cluster = Cluster::start_with(SMALL, |_| {}).await;
-    let make = |imported| json!({"filter": {"docket": "sealed"}, "imported": imported});
-    cluster.post("/v1/seal-rules", make(true)).await.unwrap();
-    Desk::new().run(&cluster, "seals caught-up").await.unwrap();
-    load_as_current(&cluster, &[in_docket(0, 1, "sealed")]).await;
-    assert_eq!(shown(&cluster).await, names([]));
-    cluster.gateways[1].post("/v1/seal-rules", make(false)).await.unwrap();
-    load_as_current(&cluster, &[in_docket(1, 1, "sealed")]).await;
-    assert_eq!(
-        [deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await],
-        [Value::Null, json!(FOREVER)]
-    );
+async fn making_an_imported_rule_again_undoes_no_release() {
+    let (cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    cluster.post("/v1/seal-rules", json!({"filter": {"docket": "sealed"}, "imported": true})).await.unwrap();
+    let filings = [0, 1].map(|rank| in_docket(rank, 1, "sealed"));
+    cluster.load(&filings[..1]).await;
+    settle_as_public(&cluster, &[0]).await;
+    desk.run(&cluster.gateways[1], "seal --where docket=sealed --forever").await.unwrap();
+    cluster.load(&filings).await;
+    assert_eq!((shown(&cluster).await, withheld(&cluster).await), (names([0]), names([1])));
 }
 
 #[tokio::test]
@@ -207,5 +204,6 @@ async fn an_imported_rules_sweep_deletes_nothing_whichever_request_runs_it() {
     assert_eq!(shown(&cluster).await, names([]));
 
     cluster.load(&[0, 1].map(|rank| in_docket(rank, 2, "open"))).await;
+    settle_as_public(&cluster, &[0, 1]).await;
     assert_eq!(shown(&cluster).await, names(0..2));
 }

@@ -1,6 +1,6 @@
 //! Seals by filter, the rules that they leave, and carrying both to another cluster.
 
-use std::{cell::Cell, fs};
+use std::{cell::Cell, collections::BTreeMap, fs};
 
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
@@ -26,7 +26,7 @@ pub async fn deleted_revision(gateway: &Gateway, rank: usize) -> Value {
     gateway.read("keyword", read).await["documents"][0]["deleted_revision"].take()
 }
 
-/// What a batch needs for a rule to delete its matches.
+/// That of a writer which is behind no rule.
 pub async fn current_watermark(gateway: &Gateway) -> Value {
     json!({"writer": "current", "complete_through": gateway.write("keyword", json!([])).await["commit_time"]})
 }
@@ -38,13 +38,36 @@ pub async fn load_as_current(gateway: &Gateway, filings: &[Filing]) {
     gateway.load_into(&["dense", "token"], filings).await;
 }
 
+/// The listing of the withheld filings, by id.
+pub async fn withheld_filings(gateway: &Gateway) -> BTreeMap<String, Value> {
+    let (mut filings, mut path) = (BTreeMap::new(), "/v1/doubts".to_owned());
+    loop {
+        let page = gateway.get(&path).await.unwrap();
+        let named = |it: &Value| (it["id"].as_str().unwrap().to_owned(), it.clone());
+        filings.extend(page["filings"].as_array().unwrap().iter().map(named));
+        let Some(cursor) = page["cursor"].as_str() else { return filings };
+        path = format!("/v1/doubts?cursor={cursor}");
+    }
+}
+
+pub async fn withheld(gateway: &Gateway) -> Vec<String> {
+    withheld_filings(gateway).await.into_keys().collect()
+}
+
+/// Says that these filings are public. Each must be withheld, and hidden.
+pub async fn settle_as_public(cluster: &Cluster, ranks: &[usize]) {
+    let (before, ids) = (shown(cluster).await, names(ranks.iter().copied()));
+    assert!(!ids.iter().any(|id| before.contains(id)), "a withheld filing is shown: {before:?}");
+    Desk::new().run(cluster, &format!("seals settle {} --public", ids.join(" "))).await.unwrap();
+}
+
 pub fn audit_log(cluster: &Cluster) -> String {
     let gateways = cluster.local.nodes.iter().filter(|node| node.plan.name.starts_with("gateway"));
     gateways.map(|node| fs::read_to_string(&node.log_file).unwrap()).collect()
 }
 
 #[tokio::test]
-async fn a_rule_seals_what_the_keyword_index_receives_later_until_it_is_lifted() {
+async fn a_rule_withholds_what_the_keyword_index_receives_later_until_it_is_lifted() {
     let (mut cluster, desk) = (Cluster::start().await, Desk::new());
     cluster.gateways[1].load(&[in_docket(0, 1, "26-77"), in_docket(1, 1, "26-1")]).await;
     cluster.load_into(&["dense", "token"], &[in_docket(2, 1, "26-77")]).await;
@@ -55,13 +78,12 @@ async fn a_rule_seals_what_the_keyword_index_receives_later_until_it_is_lifted()
     let late = [in_docket(2, 1, "26-77"), in_docket(3, 1, "26-1")];
     let write = json!({"ops": late.each_ref().map(|it| it.put("keyword")), "wait": "searchable"});
     let write = with(write, current_watermark(&cluster).await);
-    assert_eq!(
-        cluster.gateways[1].try_write("keyword", write).await.unwrap()["superseded"],
-        json!([name(2)])
-    );
+    let answer = cluster.gateways[1].try_write("keyword", write).await.unwrap();
+    let caught = json!([{"id": name(2), "revision": 1, "cause": "rule", "rule": report["rule"]["id"]}]);
+    assert_eq!((&answer["withheld"], &answer["superseded"]), (&caught, &json!([])));
     cluster.load_into(&["dense", "token"], &late).await;
     assert_eq!(shown(&cluster).await, names([1, 3]));
-    assert_eq!(deleted_revision(&cluster, 2).await, FOREVER);
+    assert_eq!((deleted_revision(&cluster, 2).await, withheld(&cluster).await), (Value::Null, names([0, 2])));
 
     cluster.kill_all().await;
     cluster.start_stopped().await;
@@ -77,10 +99,7 @@ async fn a_rule_seals_what_the_keyword_index_receives_later_until_it_is_lifted()
     assert_says(&desk.run(&cluster, &lift).await.unwrap_err(), &["no seal rule has this id"]);
     cluster.gateways[1].load(&[in_docket(4, 2, "26-77"), in_docket(5, 1, "26-77")]).await;
     assert_eq!(shown(&cluster).await, names([3, 5]));
-    assert_says(
-        &audit_log(&cluster),
-        &["add seal rule", "lift seal rule", &format!("\"{}\"@{FOREVER}", name(4))],
-    );
+    assert_says(&audit_log(&cluster), &["add seal rule", "lift seal rule", &format!("({:?})=", name(4))]);
 }
 
 #[tokio::test]
@@ -104,7 +123,7 @@ async fn no_write_in_flight_slips_between_a_rule_and_its_sweep() {
 }
 
 #[tokio::test]
-async fn a_sweep_that_was_interrupted_goes_on_and_every_delete_is_audited() {
+async fn a_sweep_that_was_interrupted_goes_on_and_every_filing_is_audited() {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
     cluster.load(&Vec::from_iter((0..2500).map(|rank| in_docket(rank, 1, "26-77")))).await;
     let begun = cluster.post("/v1/seal-rules", json!({"filter": {"docket": "26-77"}})).await.unwrap();
@@ -112,18 +131,19 @@ async fn a_sweep_that_was_interrupted_goes_on_and_every_delete_is_audited() {
 
     let report = desk.json(&cluster.gateways[1], "seal --where docket=26-77 --forever").await;
     assert_eq!(report["rule"], with(begun["rule"].clone(), json!({"swept": true})));
-    assert_eq!(report["documents"].as_array().unwrap().len(), 500);
+    assert_eq!(report["documents"].as_array().unwrap().len(), 2500);
     assert_eq!(shown(&cluster).await, names([]));
     let empty = cluster.post("/v1/seal-rules", json!({"filter": {}})).await;
     empty.unwrap_err().assert(400, "invalid_request", "every filing");
 
     cluster.write("dense", deletes(2500..4000, 7)).await;
     let log = audit_log(&cluster);
-    assert!(names(0..4000).iter().all(|id| log.contains(&format!("\"{id}\"@"))));
+    assert!(names(0..2500).iter().all(|id| log.contains(&format!("({id:?})="))));
+    assert!(names(2500..4000).iter().all(|id| log.contains(&format!("{id:?}@"))));
 }
 
 #[tokio::test]
-async fn a_filing_that_left_a_docket_is_sealed_through_its_last_revision_there() {
+async fn a_filing_that_left_a_docket_is_withheld_while_a_hold_has_it_there() {
     let settings = Settings { retention_ms: 1000, ..SETTINGS };
     let (cluster, desk) = (Cluster::start_with(settings, |_| {}).await, Desk::new());
     cluster.load(&[in_docket(3, 1, "old")]).await;
@@ -136,16 +156,16 @@ async fn a_filing_that_left_a_docket_is_sealed_through_its_last_revision_there()
     cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
     assert_eq!(ids(&cluster.search(json!({"at": at})).await), names(0..4));
 
-    let said = desk.run(&cluster, "seal --where docket=old --forever").await.unwrap();
-    assert_says(&said, &["Sealed 1 filing that matched earlier"]);
-    desk.run(&cluster, "seal --where docket=older --through 9").await.unwrap();
+    desk.run(&cluster, "seal --where docket=old --forever").await.unwrap();
+    desk.run(&cluster, "seal --where docket=older --through 2").await.unwrap();
     assert_eq!(ids(&cluster.search(json!({"at": at})).await), names([2, 3]));
-    assert_eq!(shown(&cluster).await, names(0..4));
-    assert_eq!(deleted_revision(&cluster, 3).await, Value::Null, "no commit could show its first revision");
+    assert_eq!(shown(&cluster).await, names(1..4), "no commit could show the first revision of the last");
+    settle_as_public(&cluster, &[0]).await;
+    assert_eq!(ids(&cluster.search(json!({"at": at})).await), names([2, 3]));
 
-    // A late copy of the old revision matches the rule, but the filing does not.
-    cluster.load(&[in_docket(0, 2, "old")]).await;
-    assert_eq!(shown(&cluster).await, names(0..4));
+    // A late copy of an old revision withholds its filing, unless that very text has been settled.
+    cluster.load(&[in_docket(0, 2, "old"), in_docket(3, 1, "old")]).await;
+    assert_eq!(shown(&cluster).await, names(0..3));
 }
 
 #[tokio::test]
@@ -198,7 +218,7 @@ async fn seals_and_rules_move_to_a_cluster_of_another_shape() {
     desk.run(&source, "seal --where docket=26-77 --forever").await.unwrap();
     let file = folder.path().join("seals.jsonl");
     let [export, import] = ["export", "import"].map(|verb| format!("seals {verb} {}", file.display()));
-    assert_says(&desk.run(&source, &export).await.unwrap(), &["Exported 10006 deletes and 1 rule"]);
+    assert_says(&desk.run(&source, &export).await.unwrap(), &["Exported 10003 deletes and 1 rule"]);
     assert_says(&desk.run(&source, &export).await.unwrap_err(), &["already exists"]);
     drop(source);
 
@@ -208,7 +228,7 @@ async fn seals_and_rules_move_to_a_cluster_of_another_shape() {
     let without_last_line = whole.trim_end().rsplit_once('\n').unwrap().0.to_owned();
     for (damaged, cause) in [
         (without_last_line, "cut short"),
-        (whole[..whole.len() - 5].into(), "line 10009"),
+        (whole[..whole.len() - 5].into(), "line 1000"),
         (whole.replacen(r#""revision":1}"#, r#""revision":2}"#, 1), "changed or damaged"),
         (String::new(), "does not begin"),
     ] {
@@ -218,7 +238,7 @@ async fn seals_and_rules_move_to_a_cluster_of_another_shape() {
     assert_eq!(shown(&target).await, names(1..11));
 
     fs::write(&file, format!("\u{feff}{}", whole.replace('\n', "\r\n"))).unwrap();
-    assert_says(&desk.run(&target, &import).await.unwrap_err(), &["all was imported", &name(10), "1 filing"]);
+    desk.run(&target, &import).await.unwrap();
     assert_eq!(shown(&target).await, names(3..9));
     target.load(&[&filings[..], &[in_docket(1, 2, "open")]].concat()).await;
     assert_eq!(shown(&target).await, names([1].into_iter().chain(3..9)));

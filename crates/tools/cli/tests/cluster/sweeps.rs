@@ -1,12 +1,12 @@
 //! The cluster finishes a seal by filter, whatever becomes of its caller and of the nodes.
 
 use serde_json::{Value, json};
-use tidemark_wire::map::{Role, Settings};
+use tidemark_wire::map::Settings;
 
 use crate::{
     analyst::Desk,
     harness::*,
-    seals::{FOREVER, deleted_revision, in_docket, shown},
+    seals::{in_docket, settle_as_public, shown, withheld_filings},
 };
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
@@ -27,25 +27,30 @@ async fn seals_that_were_only_begun_are_finished_after_every_node_was_killed() {
     cluster.kill_all().await;
     cluster.start_stopped().await;
     eventually("both are swept", async || (shown(&cluster).await == names([0])).then_some(())).await;
-    assert_eq!([deleted_revision(&cluster, 1).await, deleted_revision(&cluster, 2).await], [FOREVER, 3]);
+    let listed = withheld_filings(&cluster).await;
+    assert_eq!([1, 2].map(|rank| &listed[&name(rank)]["doubts"][0]["through"]), [(1u64 << 53) - 1, 3]);
 
-    let last =
-        cluster.gateways[1].post(ORDERS, with(through, json!({"cursor": page["cursor"]}))).await.unwrap();
-    assert_eq!((&last["cursor"], &last["documents"]), (&Value::Null, &json!([])));
+    // The restart may have lost pages, so the caller's cursor begins again.
+    let mut cursor = page["cursor"].clone();
+    while !cursor.is_null() {
+        let mut page =
+            cluster.gateways[1].post(ORDERS, with(through.clone(), json!({"cursor": cursor}))).await.unwrap();
+        assert_eq!(page["commits"]["keyword"], Value::Null, "nothing was left to withhold");
+        cursor = page["cursor"].take();
+    }
     cluster.load(&[in_docket(2500, 1, "long"), in_docket(2501, 1, "ruled")]).await;
-    assert_eq!(shown(&cluster).await, names([0, 2500]), "only the rule still stands");
+    assert_eq!(shown(&cluster).await, names([0]), "both rules still stand");
 }
 
 #[tokio::test]
-async fn a_put_that_lands_behind_an_unfinished_sweep_is_sealed_too() {
+async fn a_put_that_lands_behind_an_unfinished_sweep_is_withheld_too() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     let filings = [in_docket(0, 1, "d"), in_docket(1, 5, "d")];
     cluster.load_into(&["dense", "token"], &filings).await;
     cluster.post(ORDERS, json!({"filter": {"docket": "d"}, "through": 3})).await.unwrap();
     cluster.load_into(&["keyword"], &filings).await;
     assert_eq!(shown(&cluster).await, names([1]));
-    assert_eq!([deleted_revision(&cluster, 0).await, deleted_revision(&cluster, 1).await], [3, 3]);
-    assert_eq!(cluster.get("/v1/seal-rules").await.unwrap()["rules"], json!([]));
+    assert_eq!(withheld_filings(&cluster).await[&name(0)]["doubts"][0]["through"], 3);
     assert_eq!(cluster.post("/v1/seal-orders/sweep", json!({})).await.unwrap(), json!({"unswept": 0}));
 }
 
@@ -61,22 +66,26 @@ async fn a_sweep_gets_past_a_page_of_filings_that_it_leaves_shown() {
 }
 
 #[tokio::test]
-async fn a_seal_hides_a_draft_in_holds_and_receipts_and_leaves_its_correction() {
+async fn a_seal_hides_a_draft_in_holds_and_receipts_and_leaves_its_correction_to_an_admin() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     for (rank, extent) in ["--forever", "--through 1"].into_iter().enumerate() {
         let mut answers = Vec::new();
-        for docket in ["earlier", &format!("sealed-{rank}"), "corrected"] {
-            let session = cluster.load(&[in_docket(rank, 1, docket)]).await;
+        for (revision, docket) in [(1, "earlier"), (1, &format!("sealed-{rank}")), (2, "corrected")] {
+            let session = cluster.load(&[in_docket(rank, revision, docket)]).await;
             let answer = cluster.search(json!({"receipt": true, "session": session})).await;
             cluster.post("/v1/holds", json!({"ttl_seconds": 600, "at": commits(&answer)})).await.unwrap();
             answers.push(answer);
         }
         Desk::new().run(&cluster, &format!("seal --where docket=sealed-{rank} {extent}")).await.unwrap();
-        for (answer, is_public) in answers.iter().zip([false, false, true]) {
+        if rank == 0 {
+            settle_as_public(&cluster, &[0]).await;
+        }
+        // A hold from before a release stays without the filing.
+        for (answer, expected) in answers.iter().zip([[false; 2], [false; 2], [true, rank == 1]]) {
             let opened =
                 cluster.post("/v1/receipts/open", json!({"receipt": answer["receipt"]})).await.unwrap();
             let held = cluster.search(json!({"at": commits(answer)})).await;
-            assert_eq!([opened, held].map(|it| ids(&it).contains(&name(rank))), [is_public; 2], "{extent}");
+            assert_eq!([opened, held].map(|it| ids(&it).contains(&name(rank))), expected, "{extent}");
         }
     }
     assert_eq!(shown(&cluster).await, names(0..2));
@@ -100,25 +109,4 @@ async fn a_bad_order_is_refused_and_seals_nothing() {
     }
     cluster.post("/v1/seal-orders/sweep", json!({})).await.unwrap();
     assert_eq!(shown(&cluster).await, names([0]));
-}
-
-#[tokio::test]
-async fn a_read_of_vectors_waits_for_the_correction_that_its_session_has() {
-    let delay = |node: &mut tidemark_local::Node| {
-        node.arguments.extend((node.plan.role == Role::Shard).then(|| "--apply-delay=keyword=1s".into()));
-    };
-    let cluster = Cluster::start_with(SMALL, delay).await;
-    cluster.load(&[in_docket(0, 1, "open")]).await;
-    Desk::new().run(&cluster, "seal --where docket=closed --forever").await.unwrap();
-    let session = cluster.load_into(&["keyword"], &[in_docket(0, 1, "closed")]).await;
-    let read = async |session: &Value| {
-        let body = json!({"ids": names([0]), "session": session});
-        let answer = async || cluster.post("/v1/indexes/token/read", body.clone()).await.ok();
-        eventually("the read is answered", answer).await["documents"][0].take()
-    };
-    assert_eq!(read(&session).await["veiled"], true);
-
-    let session = cluster.load_into(&["keyword"], &[in_docket(0, 1, "corrected")]).await;
-    let document = read(&session).await;
-    assert!(document.get("tokens").is_some(), "{document}");
 }

@@ -1,10 +1,10 @@
-//! A seal by filter covers the values that it was meant to, or fails and names the filings that it could not judge.
+//! A seal by filter covers the values that it was meant to, in any spelling.
 
 use serde_json::{json, value::RawValue};
 use tidemark_client::Request;
 use tokio::process::Command;
 
-use crate::harness::*;
+use crate::{harness::*, seals::withheld_filings};
 
 async fn seal(cluster: &Cluster, words: &[&str]) -> Result<String, String> {
     outcome(Command::new(PROGRAM).args(["seal", "--yes", "--url", &cluster.url]).args(words)).await
@@ -40,25 +40,27 @@ async fn a_seal_tells_long_numbers_apart() {
 }
 
 #[tokio::test]
-async fn a_seal_fails_and_names_the_filings_that_it_could_not_judge() {
+async fn a_seal_withholds_the_filings_that_it_could_not_judge() {
     let cluster = Cluster::start().await;
     let fields = [
         json!({"filed": "1950-04-02"}),
         json!({"filed": "4/2/1950"}),
         json!({"filed": "1960-04-02", "fee": 12.5}),
+        json!({"filed": "1960-04-02", "fee": 12, "party": "Pena"}),
+        json!({"party": "Pen\u{303}a\u{200b}"}),
     ];
     let filing = |(rank, fields)| Filing { fields, ..Filing::ranked(rank) };
     cluster.load(&Vec::from_iter(fields.into_iter().enumerate().map(filing))).await;
 
     let in_1950 = ["--forever", "--where", "filed>=1950", "--where", "filed<=1950"];
-    let said = seal(&cluster, &in_1950).await.unwrap_err();
-    assert!(said.contains(&name(1)) && !said.contains(&name(2)), "{said}");
-    let said = seal(&cluster, &["--through", "1", "--where", "fee=12.50"]).await.unwrap_err();
-    assert!(said.contains(&name(2)), "{said}");
-    assert_eq!(shown(&cluster).await, names([1, 2]), "what surely matches is sealed all the same");
-
-    seal(&cluster, &["--forever", &name(1)]).await.unwrap();
     seal(&cluster, &in_1950).await.unwrap();
+    seal(&cluster, &["--through", "1", "--where", "fee=12.50"]).await.unwrap();
+    seal(&cluster, &["--forever", "--where", "party=Pe\u{f1}a"]).await.unwrap();
+    cluster.load(&[filing((5, json!({"party": "\u{feff}PEN\u{303}A"})))]).await;
+    assert_eq!(shown(&cluster).await, names([3]));
+    let listed = withheld_filings(&cluster).await;
+    let causes = Vec::from_iter(listed.values().map(|it| &it["doubts"][0]["cause"]));
+    assert_eq!(causes, ["rule", "value", "value", "value", "value"]);
 }
 
 #[tokio::test]

@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use serde_json::{from_value, json};
-use tidemark_api::{ErrorCode, HoldRequest, ReadRequest, SealImport, SealQuery};
+use tidemark_api::{ErrorCode, HoldRequest, ReadRequest, SealImport};
 use tidemark_check::Gateway;
-use tidemark_core::Index;
+use tidemark_core::{Commit, Condition, Filter, Index, Revision, Scalar, Timestamp};
 use tidemark_gateway::keys::Key;
 use tidemark_log::LogClient;
+use tidemark_seals::{ExportedFact, Extent, Fact, SealOrder, StandingOrder};
 use tidemark_sim::{Cluster, Shape, filings};
 use tokio::{
     sync::watch,
@@ -20,23 +21,13 @@ fn shape() -> Shape {
     Shape { partitions: 1, replicas: 1, gateways: 2, ..Shape::default() }
 }
 
-async fn a_lifted_rule() -> SealImport {
-    let cluster = Cluster::start(1, shape()).await.unwrap();
-    let rule = from_value(json!({"filter": {"docket": "sealed"}})).unwrap();
-    let client = cluster.clients().remove(0);
-    let export = client.call(|gateway| async move {
-        let added = gateway.add_seal_rule(rule).await?;
-        gateway.lift_seal_rule(&added.rule.id).await?;
-        let mut page = gateway.export_seals(SealQuery { cursor: None }).await?;
-        while page.past_seals.is_empty() && page.cursor.is_some() {
-            page = gateway.export_seals(SealQuery { cursor: page.cursor }).await?;
-        }
-        Ok(page)
-    });
-    let past_seals = export.await.unwrap().past_seals;
-    assert_eq!(past_seals.len(), 1);
-    cluster.all().iter().for_each(|node| cluster.kill(node));
-    SealImport { seals: Vec::new(), past_seals }
+/// Another cluster's rule through revision 2, or the old seal that an earlier release left of it.
+fn a_rule(is_old: bool) -> SealImport {
+    let filter = Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Text("sealed".into())]))]);
+    let order = SealOrder::new(filter.into(), Extent::Through(Revision(2)), Timestamp(0), 7);
+    let rule = StandingOrder { swept_at: Some(Commit(3)), ..StandingOrder::foreign(order) };
+    let fact = if is_old { Fact::Ended(rule.ended()) } else { Fact::Standing(rule) };
+    SealImport { seals: Vec::new(), past_seals: vec![ExportedFact::new(fact, Some(1)).to_string()] }
 }
 
 /// A hold outlasts a closure, so none may be placed on a commit from one, even for a moment: its gateway could die then.
@@ -76,9 +67,8 @@ async fn a_hold_that_waits_while_the_cluster_closes_is_never_placed() {
 /// A late writer's first batch falls before, among and after the steps of another gateway's first import.
 #[tokio::test(start_paused = true)]
 async fn a_replayed_put_is_withheld_however_it_falls_among_an_imports_steps() {
-    let seals = a_lifted_rule().await;
     let mut shown = Vec::new();
-    for step in 0..32 {
+    for (step, is_old) in (0..32).flat_map(|step| [(step, true), (step, false)]) {
         let (cluster, writer) = loaded(Shape { voters: 1, ..shape() }).await;
         let admin = cluster.clients().remove(1);
         let put = json!({"op": "put", "id": filings::id(0), "revision": 2, "text": "x", "fields": {"docket": "sealed"}});
@@ -95,7 +85,7 @@ async fn a_replayed_put_is_withheld_however_it_falls_among_an_imports_steps() {
         };
         let import = async {
             sleep(Duration::from_millis(30)).await;
-            let seals = seals.clone();
+            let seals = a_rule(is_old);
             admin.call(|gateway| async move { gateway.import_seals(seals).await }).await.unwrap();
             while admin.call(|gateway| async move { gateway.finish_sweeps().await }).await.unwrap().unswept
                 > 0

@@ -1,9 +1,9 @@
-//! An erasure removes the values by which filings were sealed.
+//! An erasure removes the values by which filings were sealed, once their rule is lifted.
 
 use std::time::Duration;
 
 use serde_json::{from_value, json};
-use tidemark_api::{ErasurePhase, Op};
+use tidemark_api::{ErasurePhase, Finding, Op, SealOrderRequest, SettleRequest};
 use tidemark_core::{Index, Revision};
 use tidemark_env::Disk;
 use tidemark_map::NodeAction;
@@ -31,8 +31,15 @@ fn an_erasure_takes_a_filter_from_voters_former_voters_absent_voters_and_files_s
         let fields = from_value(json!({"party": NAME})).unwrap();
         let put = Op::put_text("juvenile", Revision(1), "a petition", Some(fields));
         write(&client, Index::Keyword, put).await.unwrap();
-        let order = from_value(json!({"filter": {"party": NAME}, "through": 1})).unwrap();
-        client.call(|gateway| async move { gateway.seal(order).await }).await.unwrap();
+        let order: SealOrderRequest = from_value(json!({"filter": {"party": NAME}, "through": 1})).unwrap();
+        let destroy = client.call(|gateway| async move {
+            let placed = gateway.seal(order.clone()).await?;
+            gateway.seal(SealOrderRequest { cursor: placed.cursor, ..order }).await?;
+            let looks = vec![gateway.doubts(Default::default()).await?.filings.remove(0).look];
+            gateway.settle(SettleRequest { finding: Finding::Sealed, whole: false, looks }).await?;
+            gateway.lift_seal_rule(&placed.rule.unwrap().id).await
+        });
+        destroy.await.unwrap();
 
         cluster.administer(retired, NodeAction::Drain).await.unwrap();
         sleep(seconds(20)).await;

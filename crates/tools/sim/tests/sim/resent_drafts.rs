@@ -1,6 +1,7 @@
-//! A correction passes a veil, and an earlier text that is sent again with a new stamp does not.
+//! No text of a caught revision is shown, whenever it is sent, and a release is refused while that revision has two.
 
 use serde_json::{Value, from_value, json};
+use tidemark_api::{DoubtQuery, Finding, SettleRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, Index};
 use tidemark_sim::{Client, Shape, block_on};
@@ -34,18 +35,33 @@ async fn is_shown(client: &Client, id: &str) -> bool {
     client.read(Index::Keyword, request).await.unwrap().documents[0].text.is_some()
 }
 
-/// Each filing is named after the docket in which it is put once it has been veiled.
+/// Returns whether it was taken.
+async fn release(client: &Client, id: &str) -> bool {
+    let query = DoubtQuery { id: Some(id.into()), cursor: None };
+    let settle = client.call(|gateway| async move {
+        let looks = vec![gateway.doubts(query).await?.filings.remove(0).look];
+        gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await
+    });
+    settle.await.unwrap().changed.is_empty()
+}
+
+/// Each filing is named after the docket in which it is put once it has been caught.
 const FILINGS: [&str; 3] = ["first", "second", "corrected"];
 
-async fn assert_only_the_correction_passes(client: &Client) {
-    for id in FILINGS {
+async fn assert_only_a_higher_revision_passes(client: &Client, ids: &[&str]) {
+    for id in ids {
         put(client, id, id).await;
-        assert_eq!(is_shown(client, id).await, id == "corrected", "{id}");
+        assert!(!release(client, id).await && !is_shown(client, id).await, "{id}");
+        let redaction = json!({"ops": [{"op": "put", "id": id, "revision": 2, "text": "a minor"}]});
+        client.write(Index::Keyword, from_value(redaction).unwrap()).await.unwrap();
+        assert!(!is_shown(client, id).await && release(client, id).await, "{id}");
+        put(client, id, "sealed").await;
+        assert!(is_shown(client, id).await, "{id}");
     }
 }
 
 #[test]
-fn a_veil_knows_its_drafts_after_they_have_expired_whether_a_rule_or_a_sweep_made_it() {
+fn no_expired_draft_passes_whether_a_writer_or_a_sweep_met_the_rule() {
     for is_swept in [false, true] {
         block_on(async move {
             let (_cluster, client) = loaded(Shape { retention: seconds(10), ..Shape::default() }).await;
@@ -61,13 +77,13 @@ fn a_veil_knows_its_drafts_after_they_have_expired_whether_a_rule_or_a_sweep_mad
                 put(&client, id, "open").await;
             }
             seal(&client).await;
-            assert_only_the_correction_passes(&client).await;
+            assert_only_a_higher_revision_passes(&client, &FILINGS).await;
         });
     }
 }
 
 #[test]
-fn a_veil_learns_of_a_draft_that_arrives_after_it() {
+fn no_draft_passes_that_arrives_after_the_match() {
     block_on(async {
         let (_cluster, client) = loaded(Shape::default()).await;
         seal(&client).await;
@@ -77,12 +93,12 @@ fn a_veil_learns_of_a_draft_that_arrives_after_it() {
             put(&client, id, "sealed").await;
             send(&client, id, &["second"], early).await;
         }
-        assert_only_the_correction_passes(&client).await;
+        assert_only_a_higher_revision_passes(&client, &FILINGS).await;
     });
 }
 
 #[test]
-fn a_veil_neither_waits_for_a_draft_that_a_lagging_index_has_yet_to_apply_nor_lets_it_pass() {
+fn a_rule_neither_waits_for_a_draft_that_a_lagging_index_has_yet_to_apply_nor_lets_it_pass() {
     block_on(async {
         let (cluster, client) = loaded(Shape { partitions: 1, ..Shape::default() }).await;
         seal(&client).await;
@@ -103,32 +119,28 @@ fn a_veil_neither_waits_for_a_draft_that_a_lagging_index_has_yet_to_apply_nor_le
 }
 
 #[test]
-fn a_draft_that_was_never_stored_does_not_pass_a_later_veil() {
+fn a_match_that_is_never_stored_withholds_its_revision() {
     block_on(async {
         let (_cluster, client) = loaded(Shape::default()).await;
-        let early = stamp(&client).await;
-        send(&client, "retried", &["draft"], early).await;
-        put(&client, "retried", "second").await;
-        send(&client, "retried", &["draft"], early).await;
-        put(&client, "late", "second").await;
-        send(&client, "late", &["first"], early).await;
-        send(&client, "batched", &["first", "second"], early).await;
-        send(&client, "repeated", &["second", "second"], early).await;
         seal(&client).await;
-        for id in ["late", "batched", "repeated", "retried"] {
-            put(&client, id, "sealed").await;
-            put(&client, id, "first").await;
-            assert_eq!(is_shown(&client, id).await, ["repeated", "retried"].contains(&id), "{id}");
-        }
+        let early = stamp(&client).await;
+        put(&client, "late", "second").await;
+        send(&client, "late", &["sealed"], early).await;
+        send(&client, "batched", &["sealed", "second"], early).await;
+        send(&client, "repeated", &["sealed", "sealed"], early).await;
+        assert!(!is_shown(&client, "late").await && !is_shown(&client, "batched").await);
+        assert_only_a_higher_revision_passes(&client, &["late", "batched"]).await;
+        assert!(release(&client, "repeated").await && is_shown(&client, "repeated").await);
     });
 }
 
 #[test]
-fn a_draft_that_lost_unchecked_does_not_pass_a_later_veil() {
+fn a_match_is_withheld_and_its_batch_is_saved_while_its_shard_is_down() {
     block_on(async {
         let shape =
             Shape { voters: 1, partitions: 1, replicas: 1, lag_bound: seconds(600), ..Shape::default() };
         let (cluster, client) = loaded(shape).await;
+        seal(&client).await;
         let early = stamp(&client).await;
         put(&client, "a", "second").await;
         let [log, shard] = [Role::Log, Role::Shard].map(|role| cluster.with_role(role).remove(0));
@@ -136,13 +148,14 @@ fn a_draft_that_lost_unchecked_does_not_pass_a_later_veil() {
         cluster.boot(&log);
         cluster.until_healthy(seconds(60)).await.unwrap();
         cluster.kill(&shard);
-        send(&client, "a", &["first"], early).await;
+        send(&client, "a", &["sealed"], early).await;
+        let op = json!({"op": "put", "id": "b", "revision": 1, "text": "x", "fields": {"docket": "sealed"}});
+        let request = from_value(json!({"ops": [op], "stamp": stamp(&client).await})).unwrap();
+        let answer = client.write(Index::Keyword, request).await.unwrap();
+        assert_eq!((answer.unchecked, &*answer.withheld[0].id), (vec!["b".into()], "b"));
         cluster.boot(&shard);
         cluster.until_healthy(seconds(60)).await.unwrap();
-
-        seal(&client).await;
-        put(&client, "a", "sealed").await;
-        put(&client, "a", "first").await;
-        assert!(!is_shown(&client, "a").await, "the unchecked draft has passed");
+        assert!(!is_shown(&client, "a").await && !is_shown(&client, "b").await);
+        assert_only_a_higher_revision_passes(&client, &["a"]).await;
     });
 }

@@ -9,27 +9,16 @@ use super::SMALL;
 use crate::{
     analyst::Desk,
     harness::*,
-    seals::{FOREVER, deleted_revision, in_docket, shown},
+    seals::{in_docket, settle_as_public, shown},
 };
 
 #[tokio::test]
-async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_withholds_such_puts() {
+async fn a_seal_over_http_withholds_other_spellings_now_and_later() {
     let cluster = Cluster::start_with(SMALL, |_| {}).await;
     cluster.load(&[in_docket(0, 1, "24-cv-7"), in_docket(1, 1, "24-CV-7")]).await;
     let filter = json!({"filter": {"docket": "24-cv-7"}});
-    for extent in [json!({"through": 1}), json!({"forever": true})] {
-        let mut order = with(filter.clone(), extent);
-        let refused = loop {
-            match cluster.post("/v1/seal-orders", order.clone()).await {
-                Ok(answer) => {
-                    order["cursor"] = answer["cursor"].as_str().expect("it must not succeed").into()
-                }
-                Err(refused) => break refused,
-            }
-        };
-        refused.assert(409, "values_in_doubt", &name(1));
-    }
-    cluster.post("/v1/seal-rules", filter).await.unwrap_err().assert(409, "values_in_doubt", &name(1));
+    let made = cluster.post("/v1/seal-rules", filter).await.unwrap();
+    assert_eq!((made["documents"].as_array().unwrap().len(), shown(&cluster).await), (2, names([])));
 
     let arrivals = [in_docket(2, 1, "24–cv–7"), in_docket(3, 1, "24-cv-70")];
     let ops = Vec::from_iter(arrivals.iter().map(|it| it.put("keyword")));
@@ -37,10 +26,10 @@ async fn a_seal_over_http_fails_for_values_in_doubt_and_its_rule_withholds_such_
     let rule = cluster.client.seal_rules().await.unwrap().remove(0).id;
     assert_eq!(answer["withheld"], json!([{"id": name(2), "revision": 1, "cause": "value", "rule": rule}]));
     cluster.load_into(&["dense", "token"], &arrivals).await;
-    assert_eq!(shown(&cluster).await, names([1, 3]));
-    crate::refills::settle_as_public(&cluster, &[2]).await;
+    assert_eq!(shown(&cluster).await, names([3]));
+    settle_as_public(&cluster, &[2]).await;
     cluster.load(&arrivals).await;
-    assert_eq!(shown(&cluster).await, names([1, 2, 3]));
+    assert_eq!(shown(&cluster).await, names([2, 3]));
 }
 
 #[tokio::test]
@@ -80,36 +69,25 @@ async fn no_call_of_a_write_key_weakens_a_rule_or_closes_the_cluster() {
         Gateway { client: Client::new(&ClientOptions { key, ..ClientOptions::new([&url]) }).unwrap(), url };
     writer.client.wait_until_ready(PATIENCE).await.unwrap();
 
-    cluster.load(&[in_docket(0, 1, "ended")]).await;
-    desk.run(&cluster, "seal --where docket=ended --through 1").await.unwrap();
+    desk.run(&cluster, "seal --where docket=early --through 1").await.unwrap();
     desk.run(&cluster, "seal --where docket=sealed --forever").await.unwrap();
-    let behind = json!({"ops": [], "writer": "slow", "complete_through": "2020-01-01T00:00:00Z"});
-    let now = writer.try_write("keyword", behind.clone()).await.unwrap()["commit_time"].take();
-    let deliver = async |filings: &[Filing]| {
-        let ops = Vec::from_iter(filings.iter().map(|it| it.put("keyword")));
-        let current =
-            json!({"writer": "live", "complete_through": now, "clock_lead_ms": 0, "wait": "searchable"});
-        let answer = writer.try_write("keyword", with(current, json!({"ops": ops}))).await.unwrap();
-        assert_eq!(answer.get("withheld"), None);
-    };
-    assert_eq!(writer.post("/v1/refill", json!({})).await.unwrap_err().status, 403);
-    assert_eq!(writer.post("/v1/refill/end", json!({"since": now})).await.unwrap_err().status, 403);
+    let behind = json!({"writer": "slow", "complete_through": "2020-01-01T00:00:00Z"});
     for (rank, path, call) in [
         (1, "/v1/receipts/withhold", json!({"through": 1})),
         (3, "/v1/receipts/withhold", json!({"through": 1, "ended": "2021-01-01T00:00:00Z"})),
         (5, "/v1/seal-rules", json!({"imported": true})),
     ] {
-        writer.post(path, with(call, json!({"filter": {"docket": "other"}}))).await.unwrap();
-        deliver(&[in_docket(rank, 1, "sealed"), in_docket(rank + 1, 1, "ended")]).await;
-        let is_open = cluster.try_search(json!({})).await.is_ok();
-        assert_eq!((is_open, deleted_revision(&cluster, rank).await), (true, json!(FOREVER)), "{path}");
+        for docket in ["other", "sealed", "early"] {
+            writer.post(path, with(call.clone(), json!({"filter": {"docket": docket}}))).await.unwrap();
+        }
+        let filings =
+            [in_docket(rank, 1, "sealed"), in_docket(rank + 1, 1, "early"), in_docket(0, 1, "open")];
+        let ops = Vec::from_iter(filings.iter().map(|it| it.put("keyword")));
+        writer.try_write("keyword", with(behind.clone(), json!({"ops": ops}))).await.unwrap();
+        cluster.load_into(&["dense", "token"], &filings).await;
+        assert_eq!(shown(&cluster).await, names([0]), "{path}");
     }
-
-    let ops = [in_docket(7, 1, "sealed"), in_docket(8, 1, "ended")].map(|it| it.put("keyword"));
-    let answer = writer.try_write("keyword", with(behind, json!({"ops": ops}))).await.unwrap();
-    let withheld =
-        Vec::from_iter(answer["withheld"].as_array().unwrap().iter().map(|it| [&it["id"], &it["cause"]]));
-    assert_eq!(json!(withheld), json!([[name(7), "rule"]]));
-    let is_open = cluster.try_search(json!({"session": answer["session"]})).await.is_ok();
-    assert_eq!((is_open, deleted_revision(&cluster, 7).await), (true, json!(null)));
+    let look = cluster.get("/v1/doubts").await.unwrap()["filings"][0]["look"].take();
+    let release = writer.post("/v1/doubts/settle", json!({"finding": "public", "looks": [look]})).await;
+    assert_eq!(release.unwrap_err().status, 403);
 }

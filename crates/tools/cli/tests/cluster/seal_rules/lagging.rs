@@ -1,4 +1,4 @@
-//! While the keyword index lags, the audit log and the command still say truly what was sealed.
+//! While the keyword index lags, the audit log and the command still say truly what was withheld.
 
 use serde_json::json;
 use tidemark_seals::{End, EndedOrder, ExportedFact, Fact};
@@ -8,7 +8,7 @@ use super::SMALL;
 use crate::{
     analyst::Desk,
     harness::*,
-    seals::{FOREVER, audit_log, in_docket, load_as_current},
+    seals::{audit_log, in_docket, load_as_current},
 };
 
 async fn lagging(seconds: u32) -> Cluster {
@@ -20,15 +20,18 @@ async fn lagging(seconds: u32) -> Cluster {
 }
 
 #[tokio::test]
-async fn the_command_reports_the_filings_that_were_sealed_before_the_index_caught_up() {
+async fn the_command_reports_the_filings_that_were_withheld_before_the_index_caught_up() {
     let cluster = lagging(7).await;
     cluster.write("keyword", [in_docket(0, 1, "sealed").put("keyword")]).await;
-    let said = Desk::new().run(&cluster, "seal --where docket=sealed --through 2").await.unwrap();
-    assert!(said.contains("Sealed 1 filing"), "{said}");
+    let report = Desk::new().json(&cluster, "seal --where docket=sealed --through 2").await;
+    assert_eq!(
+        Vec::from_iter(report["documents"].as_array().unwrap().iter().map(|it| &it["id"])),
+        [&json!(name(0))]
+    );
 }
 
 #[tokio::test]
-async fn a_call_to_withhold_binds_the_backups_that_the_index_can_vouch_for() {
+async fn a_call_to_withhold_does_not_wait_for_the_index() {
     let mut cluster = lagging(7).await;
     cluster
         .post("/v1/receipts/withhold", json!({"filter": {"docket": "sealed"}, "through": 1}))
@@ -47,17 +50,17 @@ async fn a_call_to_withhold_binds_the_backups_that_the_index_can_vouch_for() {
         ends.append(&mut page.past_seals);
     }
     let mut ends = ends.iter().map(|word| word.parse::<ExportedFact>().unwrap().fact);
-    assert!(ends.any(|fact| matches!(fact, Fact::Ended(EndedOrder { end: End::Swept(_), .. }))));
+    assert!(ends.any(|fact| matches!(fact, Fact::Ended(EndedOrder { end: End::Lifted(_), .. }))));
 }
 
 #[tokio::test]
-async fn no_delete_is_announced_for_a_put_that_a_confirmed_revision_has_replaced() {
+async fn no_delete_is_announced_for_a_match() {
     let cluster = lagging(3).await;
     cluster.post("/v1/seal-rules", json!({"filter": {"docket": "sealed"}, "sweep": "none"})).await.unwrap();
     for filing in [in_docket(0, 3, "open"), in_docket(0, 2, "sealed"), in_docket(1, 1, "sealed")] {
         load_as_current(&cluster, &[filing]).await;
     }
-    let is_announced = |rank| audit_log(&cluster).contains(&format!("{:?}@{FOREVER}", name(rank)));
-    eventually("the true delete is logged", async || is_announced(1).then_some(())).await;
-    assert!(!is_announced(0));
+    let is_named = |rank| audit_log(&cluster).contains(&format!("({:?})=", name(rank)));
+    eventually("both are logged", async || (is_named(0) && is_named(1)).then_some(())).await;
+    assert!(!audit_log(&cluster).contains("\"@"));
 }

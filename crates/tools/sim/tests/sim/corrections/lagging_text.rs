@@ -1,4 +1,4 @@
-//! A correction's text is confirmed, but the keyword index has yet to apply it.
+//! A text that matches a rule is confirmed, but the keyword index has yet to apply it.
 
 use serde_json::{from_value, json};
 use tidemark_api::{Op, ReadRequest};
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::support::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_read_without_a_session_gives_the_vector_that_a_confirmed_correction_uses() {
+async fn a_read_without_a_session_gives_no_vector_that_a_confirmed_match_withholds() {
     let (cluster, client) = loaded(Shape::default()).await;
     let in_docket = |docket: &str| {
         let fields = from_value(json!({"docket": docket})).unwrap();
@@ -24,15 +24,13 @@ async fn a_read_without_a_session_gives_the_vector_that_a_confirmed_correction_u
     };
     let rule = from_value(json!({"filter": {"docket": "sealed"}})).unwrap();
     client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
-    let veiled = correct(&client, Index::Keyword, in_docket("sealed")).await.unwrap();
-    assert!(!has_vector(Some(veiled)).await);
-
     for shard in cluster.with_role(Role::Shard) {
         cluster.delay_applying(&shard, Index::Keyword, seconds(1));
     }
     sleep(seconds(3)).await;
-    let corrected = correct(&client, Index::Keyword, in_docket("open")).await.unwrap();
-    let without_session = has_vector(None).await;
-    assert!(has_vector(Some(corrected)).await);
-    assert!(without_session, "a public vector was withheld");
+    assert!(has_vector(None).await);
+    for docket in ["sealed", "open"] {
+        let session = correct(&client, Index::Keyword, in_docket(docket)).await.unwrap();
+        assert!(!has_vector(None).await && !has_vector(Some(session)).await, "{docket}");
+    }
 }

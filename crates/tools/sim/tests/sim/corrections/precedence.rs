@@ -164,7 +164,7 @@ async fn new_revisions_and_their_retries_do_not_wait_for_a_shard_that_lags_by_a_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_copy_of_the_held_text_is_reported_if_a_later_put_has_veiled_it() {
+async fn a_copy_of_the_held_text_is_refused_if_a_withheld_put_has_replaced_it() {
     let (_cluster, client) = loaded(one_shard()).await;
     let rule = serde_json::from_str(r#"{"filter": {"docket": "sealed"}}"#).unwrap();
     client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
@@ -172,7 +172,7 @@ async fn a_copy_of_the_held_text_is_reported_if_a_later_put_has_veiled_it() {
     let fields = Fields::from_json(r#"{"docket": "sealed"}"#.into()).ok();
     let misfiled = vec![Op::put_text("a", Revision(1), "held", fields)].into();
     client.write(INDEX, stamped(&client, misfiled).await).await.unwrap();
-    assert_eq!(outcome(&client, INDEX, put("a", "held")).await, "superseded");
+    assert_eq!(outcome(&client, INDEX, put("a", "held")).await, "refused");
 }
 
 #[tokio::test(start_paused = true)]
@@ -278,9 +278,7 @@ async fn an_unchecked_put_that_a_delete_has_taken_is_not_called_lost() {
     assert_eq!(tokio::join!(outcome(&client, INDEX, write), boot).0, "sealed");
 }
 
-/// An open bug: see journal/bugs/copy-of-a-correction-is-refused.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy got a needless 409")]
 async fn a_copy_of_a_correction_is_not_refused_however_far_the_index_lags() {
     let (cluster, client) = loaded(one_shard()).await;
     restart_log(&cluster).await;
@@ -288,9 +286,8 @@ async fn a_copy_of_a_correction_is_not_refused_however_far_the_index_lags() {
     cluster.delay_applying(&cluster.with_role(Role::Shard)[0], INDEX, seconds(20));
     sleep(seconds(60)).await;
     client.write(INDEX, stamped(&client, put("a", "corrected")).await).await.unwrap();
-    assert_ne!(
-        outcome(&client, INDEX, put("a", "corrected")).await,
-        "refused",
-        "the copy got a needless 409"
-    );
+    let copy = async || client.write(INDEX, put("a", "corrected")).await;
+    assert_eq!(copy().await.unwrap_err().code(), Some(ErrorCode::Unavailable));
+    sleep(seconds(20)).await;
+    assert_eq!(copy().await.unwrap().superseded, None);
 }

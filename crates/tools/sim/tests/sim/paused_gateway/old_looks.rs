@@ -1,6 +1,6 @@
-//! No seal destroys a filing on a look-up that a put has overtaken, and no lag starves a seal.
+//! No rule destroys a correction or withholds more than its matches, whatever overtakes it, and no lag starves a seal.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -14,7 +14,7 @@ use tidemark_core::{Index, Revision};
 use tidemark_gateway::Caller;
 use tidemark_sim::{Client, Cluster, Shape, block_on, filings, within};
 use tidemark_wire::map::Role;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{corrections::stamped, support::*};
 
@@ -91,7 +91,9 @@ fn correct_during_pauses(is_sweep: bool, has_watermark: bool) {
             let was_shown = is_told_it_won(&other, searchable(filed(step, 3, "open"))).await;
             speed.resume();
             late.await.unwrap().unwrap();
-            assert_eq!(is_held(&other, step).await, was_shown, "paused at step {step}");
+            assert!(!is_held(&other, step).await, "paused at step {step}");
+            assert_eq!(find_all_public(&other).await.unwrap(), [filings::id(step)]);
+            assert!(is_held(&other, step).await, "paused at step {step}");
             kept += u64::from(was_shown);
         }
         assert!((1..60).contains(&kept), "the pauses missed the race: {kept} kept");
@@ -110,7 +112,7 @@ fn a_paused_sweep_deletes_no_correction() {
 }
 
 #[test]
-fn under_a_lag_of_a_minute_a_seal_hides_soon_ends_and_spares_a_correction() {
+fn under_a_lag_of_a_minute_a_seal_hides_soon_ends_and_keeps_a_correction() {
     for index in Index::ALL {
         block_on(async {
             let (cluster, client) = loaded(Shape { lag_bound: seconds(600), ..small() }).await;
@@ -128,7 +130,9 @@ fn under_a_lag_of_a_minute_a_seal_hides_soon_ends_and_spares_a_correction() {
             within(seconds(55), async || finish(&client, sweep.clone()).await).await.unwrap();
             lag(&cluster, index, Duration::ZERO);
             sleep(seconds(65)).await;
-            assert!(is_held(&client, 0).await && !is_held(&client, 5).await, "{index}");
+            assert!(!is_held(&client, 0).await && !is_held(&client, 5).await, "{index}");
+            find_all_public(&client).await.unwrap();
+            assert!(is_held(&client, 0).await, "{index}");
         });
     }
 }
@@ -218,50 +222,64 @@ fn a_rule_seals_a_new_revision_while_the_held_one_keeps_being_sent() {
 }
 
 /// One filing's race. A sweep, a put in the sealed docket and, for most filings, a public correction each have a gateway.
-/// Returns whether the correction won.
-async fn race(clients: &[Client], number: u64, delays: [Duration; 3]) -> bool {
+/// Returns whether the correction was shown at its own commit, and whether the filing must be withheld, if the order of the calls
+/// says. It must not be if its only match lost before the rule was made, and so was never stored.
+async fn race(clients: &[Client], number: u64, delays: [Duration; 3]) -> (bool, Option<bool>) {
     let (docket, patience) = (format!("sealed-{number}"), seconds(400));
     let put = async |client, revision, docket| {
         let put = async || write(client, Index::Keyword, filed(number, revision, docket)).await;
-        within(patience, put).await.unwrap()
+        let sent = Instant::now();
+        (within(patience, put).await.unwrap(), sent..Instant::now())
     };
     let sweep = async {
         sleep(delays[0]).await;
         let order: SealOrderRequest =
             from_value(json!({"filter": {"docket": docket}, "forever": true})).unwrap();
+        let sent = Instant::now();
         let placed = within(patience, async || seal(&clients[0], order.clone()).await).await.unwrap();
+        let making = sent..Instant::now();
         within(patience, async || finish(&clients[0], placed.clone()).await).await.unwrap();
+        making
     };
     let misfile = async {
         sleep(delays[1]).await;
-        put(&clients[1], 3, &docket).await;
+        put(&clients[1], 3, &docket).await.1
     };
     let correct = async {
         if number.is_multiple_of(5) {
-            return false;
+            return (false, None);
         }
         sleep(delays[2]).await;
-        let at = Some(put(&clients[2], 4, "open").await.0.keyword);
+        let (session, correcting) = put(&clients[2], 4, "open").await;
+        let at = Some(session.0.keyword);
         let read = ReadRequest { ids: vec![filings::id(number)], at, ..ReadRequest::default() };
         let read = within(patience, async || clients[2].read(Index::Keyword, read.clone()).await).await;
-        read.unwrap().documents[0].revision == Some(Revision(4))
+        (read.unwrap().documents[0].text.is_some(), Some(correcting))
     };
-    tokio::join!(sweep, misfile, correct).2
+    let (making, misfiling, (has_won, correcting)) = tokio::join!(sweep, misfile, correct);
+    let is_met = number.is_multiple_of(2)
+        || making.end < misfiling.start
+        || correcting.as_ref().is_none_or(|it| misfiling.end < it.start);
+    let is_unmet = correcting.is_some_and(|it| it.end < misfiling.start) && misfiling.end < making.start;
+    (has_won, (is_met || is_unmet).then_some(is_met))
 }
 
-/// A correction that follows a rule's match is held under a doubt.
-async fn find_all_public(client: &Client) -> Result<(), Failure> {
-    let settle = client.call(|gateway| async move {
-        let looks =
-            gateway.doubts(DoubtQuery::default()).await?.filings.into_iter().map(|it| it.look).collect();
-        gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await
-    });
-    settle.await.map(drop)
+/// Releases every withheld filing, and returns their ids in order.
+async fn find_all_public(client: &Client) -> Result<Vec<String>, Failure> {
+    client
+        .call(|gateway| async move {
+            let filings = gateway.doubts(DoubtQuery::default()).await?.filings.into_iter();
+            let (ids, looks): (BTreeSet<_>, _) =
+                filings.filter(|it| !it.only_vectors).map(|it| (it.id.unwrap(), it.look)).unzip();
+            gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await?;
+            Ok(ids.into_iter().collect())
+        })
+        .await
 }
 
 /// `RACE_SEEDS=100..150` runs other seeds.
 #[test]
-fn in_races_of_two_writers_and_a_sweep_a_correction_that_was_held_stays_and_all_else_is_sealed() {
+fn in_races_of_two_writers_and_a_sweep_every_match_and_nothing_else_is_withheld_and_no_correction_is_lost() {
     const RACED: u64 = 20;
     let seeds = std::env::var("RACE_SEEDS").unwrap_or("0..9".into());
     let (first, end) = seeds.split_once("..").expect("RACE_SEEDS is a range");
@@ -295,15 +313,30 @@ fn in_races_of_two_writers_and_a_sweep_a_correction_that_was_held_stays_and_all_
                     speed.resume();
                 }
             };
-            let (won, ()) = tokio::join!(races, faults);
+            let (won, must_hide): (Vec<_>, Vec<_>) = tokio::join!(races, faults).0.into_iter().unzip();
             sleep(behind).await;
             lag(&cluster, Index::Keyword, Duration::ZERO);
-            within(seconds(400), async || find_all_public(&client).await).await.unwrap();
-            let session = within(seconds(60), async || delete(&client, 99).await).await.unwrap();
-            sleep(behind).await;
-            for (number, &has_won) in (0..).zip(&won) {
-                let held = count_held(&client, number..number + 1, session).await;
-                assert_eq!(held == 1, has_won, "seed {seed}, filing {number}");
+            let settled = async || {
+                let session = within(seconds(60), async || delete(&client, 99).await).await.unwrap();
+                sleep(behind).await;
+                session
+            };
+            let session = settled().await;
+            let mut hidden = BTreeSet::new();
+            for (number, must_hide) in (0..).zip(must_hide) {
+                let is_hidden = count_held(&client, number..number + 1, session).await == 0;
+                assert_ne!(must_hide, Some(!is_hidden), "seed {seed}, filing {number}");
+                hidden.extend(is_hidden.then(|| filings::id(number)));
+            }
+            assert_eq!(count_held(&client, RACED..99, session).await as u64, 99 - RACED, "seed {seed}");
+            let released = within(seconds(400), async || find_all_public(&client).await).await.unwrap();
+            assert_eq!(BTreeSet::from_iter(released), hidden, "seed {seed}");
+            let (ids, session) = ((0..RACED).map(filings::id).collect(), Some(settled().await));
+            let read =
+                client.read(Index::Keyword, ReadRequest { ids, session, ..ReadRequest::default() }).await;
+            for (number, it) in (0u64..).zip(read.unwrap().documents) {
+                let newest = Revision(if number.is_multiple_of(5) { 3 } else { 4 });
+                assert!(it.revision == Some(newest) && it.text.is_some(), "seed {seed}, filing {number}");
             }
             won
         })
