@@ -211,6 +211,9 @@ impl LogFile {
             (&file).write_all(format.event(&time, CONTINUE_FILE, &joint).as_bytes())?;
             (&file).write_all(format.event(&time, WRITE_FILE, &gateway.in_file(&file)).as_bytes())?;
             log_keeper::sync(&file)?;
+            // A run whose first line fills the file must still show there that the run before it is over.
+            let writer = format.event(&time, WRITE_FILE, &gateway.in_file(&self.file));
+            self.file.write_all(writer.as_bytes())?;
             self.file.write_all(format.event(&time, LEAVE_FILE, &joint).as_bytes())?;
             self.file.sync_data()?;
         }

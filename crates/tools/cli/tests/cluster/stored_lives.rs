@@ -121,7 +121,11 @@ async fn a_long_lived_cluster_opens_whole_with_its_backup_seals_file_and_receipt
     for archive in fs::read_dir(archives()).unwrap() {
         let (mut cluster, _turn) = unpack(&archive.unwrap().path()).await;
         let root = cluster.node("log-1").folder.parent().unwrap().to_owned();
-        let record: Value = fs::read_to_string(root.join(RECORD)).unwrap().parse().unwrap();
+        let mut record: Value = fs::read_to_string(root.join(RECORD)).unwrap().parse().unwrap();
+        // The release had erased these veiled rows, so nothing of them is withheld.
+        for rank in [12, 13] {
+            record["contents"]["documents"][rank].as_object_mut().unwrap().remove("veiled");
+        }
         // The second time, the files have been written by this version.
         for _ in 0..2 {
             cluster.local.stop().await;

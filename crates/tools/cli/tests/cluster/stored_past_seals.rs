@@ -96,7 +96,10 @@ async fn a_releases_past_seals_bind_its_receipts_backups_and_seals_file() {
     for archive in fs::read_dir(archives()).unwrap() {
         let (mut cluster, _turn) = unpack(&archive.unwrap().path()).await;
         let root = cluster.node("log-1").folder.parent().unwrap().to_owned();
-        let record: Value = fs::read_to_string(root.join(RECORD)).unwrap().parse().unwrap();
+        let mut record: Value = fs::read_to_string(root.join(RECORD)).unwrap().parse().unwrap();
+        // The first backup has these in dockets that were sealed for ever, which now withholds their later revisions too.
+        let cited = record["outcomes"]["restored from before"]["opened"][1].as_array_mut().unwrap();
+        cited.retain(|id| *id != name(13) && *id != name(14));
         let receipts = record["receipts"].as_array().unwrap();
         cluster.start_stopped().await;
         assert_eq!(seen(&cluster, receipts).await, record["outcomes"]["stored"]);

@@ -1,11 +1,12 @@
-//! Every short history of a filing, around a backup and each kind of seal, ends in a restored cluster as in the old one.
+//! Every short history of a filing, around a backup and each kind of seal, ends in a restored cluster as in the old one,
+//! once an admin has released the filings that were ever in a rule's docket.
 
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 
-use super::{Place, past_seals::seal_and_lift, refusals::RESTORE, two_clusters::restore};
+use super::{Place, deciding::settle, past_seals::seal_and_lift, refusals::RESTORE, two_clusters::restore};
 use crate::{analyst::Desk, harness::*, seals::in_docket};
 
 const BRIEF: Settings = Settings { partitions: 1, replicas: 1, retention_ms: 1000, ..SETTINGS };
@@ -91,9 +92,14 @@ async fn once_the_writers_have_delivered_again_a_restored_cluster_shows_what_the
         target.load_into(&["keyword"], &batch).await;
         target.load_into(&["keyword"], &puts(0, |it| it.replay == Replay::NewestThenLateCopy)).await;
         target.load_into(&vectors, &puts(1, |it| it.edit == Edit::Whole)).await;
-        let found = shown(&target).await;
+        let (found, mut withheld) = (shown(&target).await, Vec::new());
         for (rank, history) in all_histories().iter().enumerate() {
-            assert_eq!(found.get(&name(rank)), expected.get(&name(rank)), "{history:?}");
+            match (found.get(&name(rank)), expected.get(&name(rank))) {
+                (None, Some(_)) if history.dockets[0] != "open" => withheld.push(rank),
+                (found, expected) => assert_eq!(found, expected, "{history:?}"),
+            }
         }
+        settle(&target, &withheld, "--public --whole").await.unwrap();
+        assert_eq!(shown(&target).await, expected);
     }
 }

@@ -10,7 +10,7 @@ use tokio::process::Child;
 use super::{bucket::Bucket, corrections, replays::force_recovery, settled};
 use crate::{
     analyst::Desk,
-    backup::deciding::{import_old_seal, release},
+    backup::deciding::{import_old_seal, release, settle},
     harness::*,
     seals::{in_docket, shown},
 };
@@ -232,6 +232,10 @@ async fn a_writers_correction_that_a_lifted_rule_matches_is_not_replaced() {
             restore = job.restore();
         }
         job.finish(restore).await;
+        if is_killed {
+            // The second run has tested the backup's revision against the rule.
+            settle(&job.target, &[0], "--public --whole").await.unwrap();
+        }
         assert_eq!(job.first_filing().await, ["immunity reworded", "old"]);
     };
     tokio::join!(case((2, false)), case((2, true)), case((1, true)));
