@@ -9,7 +9,7 @@
 **Fix.** They are always looked up once a shard has come through a forced recovery. A first attempt noted in the log when veils were handed over, but a shard that keeps its files hands over nothing.
 
 **While the only shard with the veil was away,** a draft still passed. Looking up from the recovery on stopped all keyword puts until a shard was back, which nine simulated
-stories forbid. So a shard [tests its veils](../../crates/cluster/shard/src/recovery/late_veils.rs) against the puts since a recovery before it is ready, and doubts the drafts.
+stories forbid. So a shard tests its veils against the puts since a recovery before it is ready, and doubts the drafts.
 `a_draft_that_comes_before_its_veil_returns_is_withheld` failed before.
 
 **What stays,** by reading alone. A shard that hands its veil to a peer makes that test only once it has copied the peer. The cluster can be opened before then, and the peer shows the draft meanwhile.

@@ -17,7 +17,7 @@ Its batch now saves a note of its digest. One that its own batch replaced gets a
 At first no note had a digest. The simulated stories showed that a late copy of a stored draft then withheld the next correction.
 
 **Notes by the index.** Gateways made those notes, and so missed the puts that they did not look up: the `unchecked` ones, and those with `only_if_newer`. Noting all of those would have taken memory for every put of an outage or an import.
-So [the shard](../../crates/index/store/src/index/losers.rs) notes a put when it loses, and only if its content is new. A retry leaves nothing, but costs one comparison with the held text. A filing has about 32 notes at most.
+So the shard notes a put when it loses, and only if its content is new. A retry leaves nothing, but costs one comparison with the held text. A filing has about 32 notes at most.
 A veil's commit repeats its filing's notes, which takes them to audit logs and followers. `a_draft_that_lost_unchecked_does_not_pass_a_later_veil`, `yielding_draft_passes_veil` and `unstored_note_is_not_audited` failed before.
 
 **What stays.** The cluster can't know a draft that it was never sent, such as one that a client replaced within one call.

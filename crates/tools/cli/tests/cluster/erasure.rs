@@ -70,3 +70,30 @@ async fn the_command_gives_up_when_a_needed_replica_has_been_forgotten() {
     assert!(said.as_ref().unwrap_err().contains("cannot finish until a shard"), "{said:?}");
     assert!(said.unwrap_err().contains("partition 0 has too few live shards"));
 }
+
+#[tokio::test]
+async fn the_command_fails_while_a_withheld_filing_is_stored_unless_that_is_to_be_kept() {
+    let settings = Settings { partitions: 2, replicas: 1, retention_ms: 2000, ..SETTINGS };
+    let mut cluster = Cluster::start_with(settings, |_| {}).await;
+    let (url, root) = (cluster.url.clone(), cluster.node("shard-1").folder.parent().unwrap().to_owned());
+    let run = async |words: &[&str]| outcome(Command::new(PROGRAM).args(words).env("TIDEMARK_URL", &url)).await;
+    cluster.load(&ranked(0..5)).await;
+    let fields = json!({"docket": "24-1138", "note": NAME});
+    let put = json!([{"op": "put", "id": name(0), "revision": 2, "text": NAME, "fields": fields}]);
+    cluster.try_write("keyword", json!({"ops": put, "wait": "searchable"})).await.unwrap();
+    run(&["seal", "--where", "docket=24-1138", "--forever", "--yes"]).await.unwrap();
+
+    let said = run(&["erase", "--wait"]).await.unwrap_err();
+    assert!(said.contains("still store 1 withheld filing") && said.contains("--keep-withheld"), "{said}");
+    run(&["erase", "--status", "--wait"]).await.unwrap_err();
+    let kept = run(&["erase", "--status", "--wait", "--keep-withheld"]).await.unwrap();
+    assert!(kept.contains(&name(0)) && has_the_name(&root), "{kept}");
+
+    run(&["seals", "settle", &name(0), "--sealed"]).await.unwrap();
+    let said = run(&["erase", "--status", "--wait"]).await.unwrap_err();
+    assert!(said.contains("erase again"), "the first erasure has not taken it: {said}");
+    let report: Value = run(&["erase", "--wait", "--json"]).await.unwrap().parse().unwrap();
+    assert_eq!(report["withheld"], 0);
+    cluster.kill_all().await;
+    assert!(!has_the_name(&root));
+}

@@ -124,6 +124,8 @@ async fn sealed_filings_are_in_no_file_after_an_erasure_and_in_no_answer_whereve
     run(&cluster, &["seal", &by_command.id, "--forever"]).await.unwrap();
     let rule = format!("docket={}", by_rule.docket);
     run(&cluster, &["seal", "--where", &rule, "--forever", "--yes"]).await.unwrap();
+    assert!(by_rule.shown_by(&cluster, None).await.is_empty());
+    run(&cluster, &["seals", "settle", &by_rule.id, "--sealed"]).await.unwrap();
     cluster.write("keyword", [by_keyword.delete(), late.delete()]).await;
     cluster.write("dense", [by_dense.delete()]).await;
     cluster.write("token", [by_token.delete()]).await;
@@ -181,7 +183,6 @@ async fn sealed_filings_are_in_no_file_after_an_erasure_and_in_no_answer_whereve
     }
     let survivor = cluster.node("log-1").plan.address.clone();
     run(&cluster, &["admin", "force-recovery", "--accept-data-loss", "--join", &survivor]).await.unwrap();
-    run(&cluster, &["seals", "confirm"]).await.unwrap();
     run(&cluster, &["open"]).await.unwrap();
     deliver(&cluster, &INDEXES, &all).await;
     assert_only_shown(&cluster, unsealed, sealed, "after a recovery").await;
