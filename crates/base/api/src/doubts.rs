@@ -111,7 +111,7 @@ pub struct DoubtedFiling {
     /// Its text is shown, or it has none. Only vectors are withheld.
     #[serde(default)]
     pub only_vectors: bool,
-    /// It can be released only `whole`, or once it has a text under a higher revision.
+    /// It can be released only `whole`, or once it has a text under a higher revision. With `only_vectors`, newer vectors do too.
     #[serde(default)]
     pub needs_revision: bool,
     pub doubts: Vec<ListedDoubt>,

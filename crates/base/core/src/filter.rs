@@ -67,22 +67,31 @@ impl Filter {
         self.0.iter().any(|(_, condition)| !matches!(condition, Condition::AnyOf(_) | Condition::Range(..)))
     }
 
-    /// Whether a document with these fields passes. They are a JSON object, or empty for none.
+    /// Whether a document with these fields passes. They are a JSON object, or empty for none. Any others pass no filter.
     pub fn matches_json(&self, fields: &str) -> bool {
-        self.matches(&Self::read_fields(fields))
+        Self::try_read_fields(fields).is_some_and(|fields| self.matches(&fields))
     }
 
-    /// A document's fields, for [`Self::matches`].
+    /// A document's fields, for [`Self::matches`]. Nothing, if any of them can't be read, which no gateway lets in. The caller
+    /// must then hide the document: taken for absent, they would pass every `$not` and escape every rule.
+    pub fn try_read_fields(json: &str) -> Option<Map<String, Value>> {
+        if json.is_empty() {
+            return Some(Map::new());
+        }
+        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json).ok()?;
+        fields.into_iter().map(|(name, value)| Some((name, Self::read_value(value)?))).collect()
+    }
+
+    /// The same for a document that is being shown already, where they decide nothing about that.
     pub fn read_fields(json: &str) -> Map<String, Value> {
-        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json).unwrap_or_default();
-        fields.into_iter().map(|(name, value)| (name, Self::read_value(value))).collect()
+        Self::try_read_fields(json).unwrap_or_default()
     }
 
     /// One field's value, with all its digits.
-    pub fn read_value(json: &RawValue) -> Value {
+    pub fn read_value(json: &RawValue) -> Option<Value> {
         match json.get() {
-            digits if spelling::is_long_integer(digits) => digits.into(),
-            json => serde_json::from_str(json).unwrap_or_default(),
+            digits if spelling::is_long_integer(digits) => Some(digits.into()),
+            json => serde_json::from_str(json).ok(),
         }
     }
 
@@ -465,5 +474,18 @@ impl Dates {
             })
         };
         [ZONE_DAYS, -ZONE_DAYS].map(|inward| (day(&self.0.0, true, inward), day(&self.0.1, false, inward)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fields_that_cannot_be_read_pass_no_negation() {
+        let lacks_matter = Filter(vec![Filter(vec![("matter".into(), Condition::Exists)]).negated()]);
+        let fields =
+            ["", "{}", r#"{"matter": 7"#, r#"["matter"]"#, r#"{"matter": 1e999}"#, r#"{"matter": "\ud800"}"#];
+        assert_eq!(fields.map(|it| lacks_matter.matches_json(it)), [true, true, false, false, false, false]);
     }
 }

@@ -36,10 +36,10 @@ impl Case<'_> {
 
     /// Shows the text's revision and later ones. Earlier ones stay withheld, since the vector indexes may still hold them.
     ///
-    /// It is refused if there is no text, or if another text of this revision or a higher one was caught. Vectors name only their
+    /// It is refused if no text is withheld, or if another text of this revision or a higher one was caught. Vectors name only their
     /// revision, so that text's would be shown.
     pub fn release(&self) -> Option<Settlement> {
-        let (revision, digest) = self.text?;
+        let (revision, digest) = self.text.filter(|&(revision, _)| self.hides(revision))?;
         if self.over(revision).any(|it| it.bars(revision, digest)) {
             return None;
         }
@@ -49,7 +49,7 @@ impl Case<'_> {
             cause: Cause::EarlierRevision,
             ..Doubt::through(self.key, Revision(revision.0 - 1), short_hash(&(revision, &released)))
         };
-        let withheld = (revision.0 > 1 && !released.is_empty()).then(earlier);
+        let withheld = (revision.0 > 1).then(earlier);
         Some(Settlement { sealed: None, withheld, released })
     }
 

@@ -9,7 +9,7 @@ use crate::{replica::Replica, shard::Shard, upkeep::MAX_UNSAVED_BYTES};
 
 /// What one delete takes in one index's file.
 const TOMBSTONE_BYTES: u64 = 32;
-/// What a seal by filter may save for one filing before it deletes it: a veil and its mark, a doubt and its settlement.
+/// What a rule and an admin may save for one filing before it is deleted: the rule's doubt, and the decision's.
 const VERDICT_BYTES: u64 = 256;
 /// A put takes about this many times as much in files as in the log. Texts gain their postings, and vectors are stored as they come.
 const STORED_PER_BATCH_BYTE: PerIndex<u64> = PerIndex { keyword: 3, dense: 1, token: 1 };

@@ -48,7 +48,9 @@ fn texts(value: &RawValue) -> Vec<Cow<'_, str>> {
     };
     match texts {
         Some(texts) => texts.into_iter().map(|Text(text)| text).collect(),
-        None => Scalar::all_of(&Filter::read_value(value)).iter().map(|it| it.spelled().into()).collect(),
+        None => {
+            Filter::read_value(value).iter().flat_map(Scalar::all_of).map(|it| it.spelled().into()).collect()
+        }
     }
 }
 

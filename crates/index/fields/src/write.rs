@@ -22,18 +22,24 @@ use crate::{
 const SPARSEST_COLUMN: usize = 8;
 const DROPPED: u32 = u32::MAX;
 
+fn unreadable() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a row's fields can't be read")
+}
+
 impl FieldsSegment {
-    /// Writes the sections for these rows, each a JSON object or empty.
+    /// Writes the sections for these rows, each a JSON object or empty. Every release's gateways have checked that. Any other row is
+    /// an error, as damaged content is: with no fields, it would pass every `$not`.
     pub fn build<'a>(rows: impl IntoIterator<Item = &'a str>, out: &mut SectionWriter<'_>) -> io::Result<()> {
         let (mut gathered, mut count) = (Gathered::default(), 0);
         for json in rows {
-            // A name can be borrowed unless it has an escape. The gateway has checked the JSON, and failing here
-            // would stop the index at this commit for good.
+            // A name can be borrowed unless it has an escape.
             match serde_json::from_str::<BTreeMap<&str, &RawValue>>(json) {
-                Ok(fields) => fields.iter().for_each(|(name, value)| gathered.add(name, value, count)),
+                Ok(fields) => fields.iter().try_for_each(|(name, value)| gathered.add(name, value, count))?,
+                Err(_) if json.is_empty() => {}
                 Err(_) => {
-                    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json).unwrap_or_default();
-                    fields.iter().for_each(|(name, value)| gathered.add(name, value, count));
+                    let fields: BTreeMap<String, &RawValue> =
+                        serde_json::from_str(json).map_err(|_| unreadable())?;
+                    fields.iter().try_for_each(|(name, value)| gathered.add(name, value, count))?;
                 }
             }
             count += 1;
@@ -104,7 +110,7 @@ struct Gathered {
 }
 
 impl Gathered {
-    fn add(&mut self, name: &str, value: &RawValue, row: u32) {
+    fn add(&mut self, name: &str, value: &RawValue, row: u32) -> io::Result<()> {
         let values = match self.fields.get_mut(name) {
             Some(values) => values,
             None => self.fields.entry(name.into()).or_default(),
@@ -118,10 +124,11 @@ impl Gathered {
         match value.get().as_bytes() {
             [b'"', text @ .., b'"'] if !text.contains(&b'\\') => add([&[term::TEXT], text]),
             _ => {
-                let scalars = Scalar::all_of(&Filter::read_value(value));
+                let scalars = Scalar::all_of(&Filter::read_value(value).ok_or_else(unreadable)?);
                 scalars.iter().for_each(|scalar| add([&term::of_scalar(scalar), &[]]));
             }
         }
+        Ok(())
     }
 }
 

@@ -255,3 +255,12 @@ fn a_listing_that_is_stopped_each_time_goes_on_where_it_was() {
         assert_eq!(listed, Vec::from_iter(matches));
     }
 }
+
+#[test]
+fn fields_that_cannot_be_read_are_never_indexed_as_absent() {
+    for fields in [r#"{"matter": 7"#, r#"["matter"]"#, r#"{"matter": 1e999}"#, r#"{"matter": "\ud800"}"#] {
+        let mut bytes = Vec::new();
+        let built = FieldsSegment::build(["", fields], &mut tidemark_segment::SectionWriter::new(&mut bytes));
+        assert!(built.is_err(), "{fields}");
+    }
+}

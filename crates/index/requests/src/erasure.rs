@@ -27,7 +27,8 @@ pub struct SealedFound {
     pub old_codebooks: Vec<Range<Commit>>,
 }
 
-/// Counts the filings of which an erasure leaves a withheld row: one that outlives its cut, or that a hold keeps.
+/// Counts the filings of which an erasure leaves a withheld row: one that outlives its cut, or that a hold keeps. A row that
+/// was sealed after the cut still counts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountWithheld {
     pub view: View,

@@ -141,7 +141,7 @@ impl Documents {
         index: Index,
         stamp: &CommitStamp,
         ordinal: Ordinal,
-        put: Contender,
+        put: Contender<'_>,
         joining: &Joining,
     ) -> Option<Born> {
         let mut document = self.table.lock(ordinal);

@@ -1,14 +1,19 @@
 //! A load that seals filings and erases them, with the faults striking in any phase of the erasure.
 //!
 //! Afterwards no disk may have a trace of them, the other filings must all be there, the hold that kept them must be
-//! gone, and the other hold must give the answer that it gave before.
+//! gone, and the other hold must give the answer that it gave before. One of them was withheld before an admin sealed it. Another
+//! filing stays withheld, so the erasure must name it, and it must be whole when it is released.
 
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidemark_api::{ErasurePhase, HoldRequest, Op, ReadRequest, SearchRequest, Session, Wait, WriteRequest};
+use serde_json::{from_value, json};
+use tidemark_api::{
+    DoubtQuery, ErasurePhase, Finding, HeldDocument, HoldRequest, Op, ReadRequest, SealRuleRequest,
+    SearchRequest, Session, SettleRequest, Wait, WriteRequest,
+};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_gateway::keys::Key;
@@ -19,6 +24,8 @@ use crate::{Client, Cluster, Secret, filings, run::RECOVERY_PATIENCE, within};
 
 const FILINGS: u64 = 40;
 const SECRETS: [Secret; 3] = [Secret(1001), Secret(1002), Secret(1003)];
+/// A rule withholds both, and an admin seals the first.
+const RULED: [Secret; 2] = [SECRETS[0], Secret(1004)];
 /// From an erasure's beginning to its end, beyond the retention, on a cluster that is well.
 const USUAL_TIME: Duration = Duration::from_secs(45);
 
@@ -39,6 +46,17 @@ async fn write(client: &Client, index: Index, ops: Vec<Op>) -> Result<Session> {
     Ok(client.write(index, request).await.map_err(|failure| anyhow!("{failure}"))?.session)
 }
 
+async fn settle(client: &Client, secret: Secret, finding: Finding) -> Result<Session> {
+    let settled = client.call(move |gateway| async move {
+        let listed = gateway.doubts(DoubtQuery { id: Some(secret.id()), cursor: None }).await?.filings;
+        let looks = listed.into_iter().map(|it| it.look).collect();
+        gateway.settle(SettleRequest { finding, whole: false, looks }).await
+    });
+    let settled = settled.await.map_err(|failure| anyhow!("{failure}"))?;
+    ensure!(settled.changed.is_empty(), "{secret:?} was not settled");
+    Ok(settled.session)
+}
+
 async fn erase(cluster: &Arc<Cluster>, random: &mut StdRng, faults: impl Future<Output = ()>) -> Result<u64> {
     let client = cluster.clients().remove(0);
     let hold = async |query: SearchRequest| {
@@ -56,13 +74,25 @@ async fn erase(cluster: &Arc<Cluster>, random: &mut StdRng, faults: impl Future<
     let query = |session| SearchRequest { session: Some(session), ..filings::query(1) };
     let (untouched, repeat, hits) = hold(query(session)).await.map_err(failed)?;
     for index in Index::ALL {
-        session.0 = session.0.merge(write(&client, index, SECRETS.map(|it| it.put(index)).into()).await?.0);
+        let ops = SECRETS.iter().chain(&RULED[1..]).map(|it| it.put(index)).collect();
+        session.0 = session.0.merge(write(&client, index, ops).await?.0);
     }
     hold(query(session)).await.map_err(failed)?;
     sleep(Duration::from_secs(random.random_range(0..10))).await;
+    let rule: SealRuleRequest = from_value(json!({"filter": {"home": RULED.map(Secret::field_value)}}))?;
+    let make_rule = async || {
+        let rule = rule.clone();
+        let made =
+            client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.map_err(failed)?;
+        made.rule.swept.then_some(()).context("the rule is not swept")
+    };
+    within(RECOVERY_PATIENCE, make_rule).await?;
+    settle(&client, RULED[0], Finding::Sealed).await?;
     for secret in SECRETS {
         let index = *Index::ALL.choose(random).expect("there is a choice");
-        write(&client, index, vec![Op::delete(secret.id(), Revision(1))]).await?;
+        if secret.0 != RULED[0].0 {
+            write(&client, index, vec![Op::delete(secret.id(), Revision(1))]).await?;
+        }
         ensure!(secret.ensure_gone(cluster).is_err(), "{secret:?} cannot be found before the erasure");
     }
     client.call(|gateway| async move { gateway.erase().await }).await.map_err(failed)?;
@@ -88,9 +118,10 @@ async fn erase(cluster: &Arc<Cluster>, random: &mut StdRng, faults: impl Future<
     let has_finished = async || {
         let erasure = client.call(|gateway| async move { gateway.erasure().await }).await.map_err(failed)?;
         ensure!(erasure.phase == ErasurePhase::Finished, "the erasure did not finish: {erasure:?}");
-        Ok(())
+        Ok((erasure.withheld.context("the erasure does not count what is withheld")?, erasure.withheld_ids))
     };
-    within(2 * longest + RECOVERY_PATIENCE, has_finished).await?;
+    let left = within(2 * longest + RECOVERY_PATIENCE, has_finished).await?;
+    ensure!(left == (1, vec![RULED[1].id()]), "the erasure says that it has left {left:?}");
     cluster.until_healthy(RECOVERY_PATIENCE).await?;
     // The map can show a node as it was before a restart, so each is searched the moment that it says it is ready.
     let searches = cluster.all().into_iter().map(async |node| {
@@ -109,10 +140,14 @@ async fn erase(cluster: &Arc<Cluster>, random: &mut StdRng, faults: impl Future<
     ensure!(holds.holds.iter().map(|hold| &hold.id).eq([&untouched.id]), "the holds are {holds:?}");
     let again = serde_json::to_string(&client.search(repeat).await.map_err(failed)?.hits)?;
     ensure!(again == serde_json::to_string(&hits)?, "a hold's answer has changed");
+    let session =
+        Some(within(RECOVERY_PATIENCE, async || settle(&client, RULED[1], Finding::Public).await).await?);
     for index in Index::ALL {
-        let request = ReadRequest { ids: (0..FILINGS).map(filings::id).collect(), ..ReadRequest::default() };
+        let ids = (0..FILINGS).chain([RULED[1].0]).map(filings::id).collect();
+        let request = ReadRequest { ids, session, ..ReadRequest::default() };
         let documents = client.read(index, request).await.map_err(failed)?.documents;
-        ensure!(documents.iter().all(|it| it.revision.is_some()), "the {index} index has lost a filing");
+        let has_content = |it: &HeldDocument| it.text.is_some() || it.vector.is_some() || it.tokens.is_some();
+        ensure!(documents.iter().all(has_content), "the {index} index has lost a filing");
     }
     Ok(xxh3_64(again.as_bytes()))
 }

@@ -8,7 +8,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, FilingFact, Index, Partition, PutStamp, Veil,
+    Commit, CommitStamp, DocKey, FilingFact, Index, Partition, PutStamp, Timestamp, Veil,
     record::{Delete, Put, UnstampedPut},
 };
 use tidemark_env::{
@@ -18,8 +18,8 @@ use tidemark_env::{
 use tidemark_store::FirstArrivals;
 
 const FOLDER: &str = "handover";
-/// The third differs only in having no facts or arrivals.
-const VERSION: u32 = 4;
+/// The third and fourth differ only in having fewer kinds of [`Contents`].
+const VERSION: u32 = 5;
 /// It lacks [`Parcel::last_commit`], as does the first.
 const UNDATED_VERSION: u32 = 2;
 /// Its puts have no stamps.
@@ -45,6 +45,8 @@ pub(super) enum Contents<P = Put> {
     /// Likewise.
     Veils(Vec<Veil>),
     Facts(Vec<FilingFact>),
+    /// Only the fourth format has these.
+    PutsWithOneTime(Vec<Put>, Vec<(DocKey, Timestamp)>),
     DatedPuts(Vec<Put>, FirstArrivals),
 }
 
@@ -57,6 +59,7 @@ impl Parcel<(UnstampedPut, Commit), ()> {
             Contents::Deletes(deletes) => Contents::Deletes(deletes),
             Contents::Veils(veils) => Contents::Veils(veils),
             Contents::Facts(facts) => Contents::Facts(facts),
+            Contents::PutsWithOneTime(puts, times) => Contents::PutsWithOneTime(puts, times),
             Contents::DatedPuts(puts, arrivals) => Contents::DatedPuts(puts, arrivals),
             Contents::Puts(puts) => Contents::Puts(puts.into_iter().map(stamped).collect()),
         };
@@ -80,7 +83,7 @@ impl Parcel {
             Contents::Veils(veils) => ("0-veils", veils[0].key),
             // A settlement must follow the delete that came with it.
             Contents::Facts(facts) => ("0-withheld", facts[0].key()),
-            Contents::Puts(puts) | Contents::DatedPuts(puts, _) => {
+            Contents::Puts(puts) | Contents::PutsWithOneTime(puts, _) | Contents::DatedPuts(puts, _) => {
                 (if self.index == Index::Keyword { "1" } else { "2" }, puts[0].key)
             }
         };
@@ -135,7 +138,7 @@ pub(super) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::{DocKey, Revision};
+    use tidemark_core::Revision;
     use tidemark_env::MemoryDisk;
 
     use super::*;

@@ -61,7 +61,7 @@ impl Store {
             for ordinal in table.unusual.doubted.members() {
                 check(stop)?;
                 let document = table.lock(ordinal);
-                let (sealed, doubted) = (document.sealed(&view.seals), document.doubted(&view));
+                let (sealed, doubted) = (document.sealed(&cut), document.doubted(&view));
                 let stored = Index::ALL.into_iter().find_map(|index| {
                     let is_erased = |born| {
                         document.deaths(index).any(|(its, died)| {

@@ -47,7 +47,7 @@ impl<'a> Filters<'a> {
     }
 
     fn any_matches(&self, json: &str) -> bool {
-        let fields = Filter::read_fields(json);
+        let Some(fields) = Filter::try_read_fields(json) else { return true };
         let hashes = ValueHash::all_of(&fields);
         let listed = hashes.iter().filter_map(|hash| self.by_value.get(hash)).flatten();
         listed.chain(&self.only_ranges).any(|filter| filter.matches(&fields, &hashes))

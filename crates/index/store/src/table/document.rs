@@ -18,10 +18,12 @@ use crate::retention::Retention;
 
 /// A put, as the table judges it.
 #[derive(Clone, Copy)]
-pub struct Contender {
+pub struct Contender<'a> {
     pub version: PutVersion,
     /// The store itself puts the held row again, as when it moves to a new codebook. Only such a put wins a tie.
     pub is_move: bool,
+    /// If it is handed over: when its revision and the earlier ones first came, as in [`crate::FirstArrivals`].
+    pub dates: &'a [(Revision, Timestamp)],
 }
 
 /// What decides which arrivals of a document's revisions can be joined.
@@ -231,7 +233,7 @@ impl Document {
         &mut self,
         index: Index,
         stamp: &CommitStamp,
-        Contender { version: put, is_move }: Contender,
+        Contender { version: put, is_move, dates }: Contender<'_>,
         Joining { oldest, waivers }: &Joining,
     ) -> Option<Born> {
         let deleted = self.deleted(index, stamp.commit);
@@ -245,15 +247,25 @@ impl Document {
         if put.revision <= deleted || !wins {
             return None;
         }
-        let version = match &replaced {
-            None => Version::first(stamp, put),
-            Some(same) if same.revision() == put.revision => same.repeated(stamp.commit, put.stamp),
-            Some(lower) => {
-                let cuts =
-                    Cuts { deleted, settled: self.settled(oldest), sealed: self.all_sealed(), waivers };
-                lower.edited(stamp, put, &cuts)
+        let cuts = || Cuts { deleted, settled: self.settled(oldest), sealed: self.all_sealed(), waivers };
+        let follow = |before: Option<&Version>, revision, time: Timestamp| {
+            let (stamp, put) =
+                (CommitStamp { time: time.min(stamp.time), ..*stamp }, PutVersion { revision, ..put });
+            match before {
+                None => Version::first(&stamp, put),
+                Some(same) if same.revision() == revision => same.repeated(stamp.commit, put.stamp),
+                Some(lower) => lower.edited(&stamp, put, &cuts()),
             }
         };
+        // Of a put that is handed over, the index may also have missed earlier revisions.
+        let (earlier, own) = dates.split_at(dates.partition_point(|it| it.0 < put.revision));
+        let mut missed = None;
+        for &(revision, time) in earlier.iter().filter(|it| it.0 > held.map_or(deleted, |held| held.revision))
+        {
+            missed = Some(follow(missed.as_ref().or(replaced.as_ref()), revision, time));
+        }
+        let time = own.first().map_or(stamp.time, |it| it.1);
+        let version = follow(missed.as_ref().or(replaced.as_ref()), put.revision, time);
         let has_predecessor = self.latest(index).is_some();
         self.insert_version(index, version.clone());
         Some(Born { version, replaced, has_predecessor, follows_a_delete: !self.tombstones.is_empty() })
@@ -383,10 +395,10 @@ impl Document {
 }
 
 #[cfg(test)]
-impl Contender {
+impl Contender<'_> {
     /// A writer's put that was sent just before the commit that has it.
     pub fn sent_before(commit: Commit, revision: u64) -> Self {
         let stamp = tidemark_core::PutStamp::after(Commit(commit.0 - 1));
-        Self { version: PutVersion { revision: Revision(revision), stamp }, is_move: false }
+        Self { version: PutVersion { revision: Revision(revision), stamp }, is_move: false, dates: &[] }
     }
 }

@@ -438,7 +438,7 @@ mod tests {
                 let stamps =
                     [PutStamp::ZERO, PutStamp::at(sent), PutStamp::before(sent), PutStamp(random.random())];
                 let version = PutVersion { revision, stamp: stamps[random.random_range(0..4)] };
-                let put = Contender { version, is_move: false };
+                let put = Contender { version, is_move: false, dates: &[] };
                 let change = |document: &mut Document| match action {
                     0 if revision > document.deleted(index, at.commit) => {
                         document.insert_tombstone(index, at.commit, revision);
@@ -510,7 +510,12 @@ mod tests {
         for (index, offset) in Index::ALL.into_iter().zip([1 << 36, 1 << 34, 1 << 37]) {
             let version = PutVersion { revision: Revision(1), stamp: PutStamp::at(Commit(offset)) };
             let at = stamp(90_000_000, 1_800_000_000_000 + 5_000 * index as i64);
-            entry.lock().put(index, &at, Contender { version, is_move: false }, &Joining::default());
+            entry.lock().put(
+                index,
+                &at,
+                Contender { version, is_move: false, dates: &[] },
+                &Joining::default(),
+            );
         }
         assert!(matches!(entry.0.lock().body, Body::Inline(_)));
     }

@@ -230,6 +230,11 @@ impl Version {
         all
     }
 
+    /// When each revision came, or each run of joined ones began to. Oldest first.
+    pub fn dates(&self) -> impl Iterator<Item = (Revision, Timestamp)> + use<> {
+        self.arrivals().into_iter().map(|arrival| (arrival.revision, arrival.time))
+    }
+
     /// Since when the index has had the document, if revisions up to `sealed` don't count.
     pub fn since(&self, sealed: Revision) -> Timestamp {
         if self.first_revision() > sealed {

@@ -267,19 +267,24 @@ fn a_waiver_does_not_cover_a_filing_that_a_later_doubt_takes_from_an_index() {
 #[test]
 fn an_erasure_counts_the_withheld_rows_that_an_index_or_a_hold_keeps() {
     let (mut history, _, store) = loaded(0);
-    let [live, only_vector, held, replaced, sealed, released, replaced_later] = [0, 1, 2, 3, 4, 5, 6];
+    let [live, only_vector, held, replaced, sealed, released, replaced_later, sealed_later] =
+        [0, 1, 2, 3, 4, 5, 6, 7];
     history.commit_to_all([put(held, 1)]);
     history.hold(history.newest());
-    history.commit_to_all([live, replaced, sealed, released, replaced_later].map(|it| put(it, 1)));
+    history
+        .commit_to_all([live, replaced, sealed, released, replaced_later, sealed_later].map(|it| put(it, 1)));
     history.commit(Index::Token, [put(only_vector, 1)]);
-    history.commit(Index::Keyword, (0..8).map(|it| doubt(it, 1)).chain([settle(released)]));
+    history.commit(Index::Keyword, (0..9).map(|it| doubt(it, 1)).chain([settle(released)]));
     history.commit_to_all([put(held, 2), put(replaced, 2), Op::Delete(sealed, 1)]);
     let cut = history.newest();
-    history.commit_to_all([put(replaced_later, 2)]);
+    history.commit_to_all([put(replaced_later, 2), Op::Delete(sealed_later, 1)]);
     history.feed(&store);
 
     let request = CountWithheld { view: history.view(), cut, most_ids: 9 };
     let mut count = store.count_withheld(&request, &|| false).unwrap();
     count.ids.sort();
-    assert_eq!((count.filings, count.ids), (4, [live, only_vector, held, replaced_later].map(id).into()));
+    assert_eq!(
+        (count.filings, count.ids),
+        (5, [live, only_vector, held, replaced_later, sealed_later].map(id).into())
+    );
 }

@@ -256,3 +256,30 @@ fn past_the_arrivals_that_are_kept_it_is_early_and_never_late() {
         assert!(arrived.millis_since(since) <= now.millis_since(arrived) / 3, "sealed through {sealed}");
     }
 }
+
+#[test]
+fn a_put_that_is_handed_over_is_missing_since_its_first_unsealed_revision_came() {
+    for revisions_kept in 0..3 {
+        let (ahead, behind) = (open(&MemoryDisk::new(0)), open(&MemoryDisk::new(0)));
+        let (mut lost, mut kept) = (History::new(), History::new());
+        let came = [1, 2, 3].map(|revision| {
+            lost.now = lost.now.plus_millis(10_000);
+            kept.now = lost.now;
+            kept.commit(Index::Keyword, (revision <= revisions_kept).then(|| put(0, revision)));
+            lost.commit(Index::Keyword, [put(0, revision)]).time
+        });
+        lost.feed(&ahead);
+        kept.now = kept.now.plus_millis(60_000);
+        kept.commit(Index::Keyword, [put(0, 3)]);
+        let arrivals = ahead.first_arrivals(Index::Keyword, &[key(0)]).unwrap();
+        kept.commits.keyword[3].1.directives.push(arrivals.encode());
+
+        for (revision, came) in (1..).zip(came) {
+            kept.feed(&behind);
+            let request =
+                Missing { view: kept.view(), index: Index::Dense, waiver: None, after: None, limit: 1 };
+            assert_eq!(behind.missing(&request).unwrap()[0].since, came, "{revisions_kept} {revision}");
+            kept.commit(Index::Dense, [Op::Delete(0, revision)]);
+        }
+    }
+}

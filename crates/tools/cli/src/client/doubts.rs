@@ -98,7 +98,7 @@ impl Report {
         });
         let refused = (!self.refused.is_empty()).then(|| {
             format!(
-                "these were not released, since they have no text, or another text of their revision or a higher one was \
+                "these were not released, since only their vectors are withheld, or another text of their revision or a higher one was \
                  caught: {}. Have each sent to all three indexes under a higher revision. If all its texts may be shown, \
                  add --whole",
                 some(&self.refused)

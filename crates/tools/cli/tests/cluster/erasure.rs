@@ -76,7 +76,8 @@ async fn the_command_fails_while_a_withheld_filing_is_stored_unless_that_is_to_b
     let settings = Settings { partitions: 2, replicas: 1, retention_ms: 2000, ..SETTINGS };
     let mut cluster = Cluster::start_with(settings, |_| {}).await;
     let (url, root) = (cluster.url.clone(), cluster.node("shard-1").folder.parent().unwrap().to_owned());
-    let run = async |words: &[&str]| outcome(Command::new(PROGRAM).args(words).env("TIDEMARK_URL", &url)).await;
+    let run =
+        async |words: &[&str]| outcome(Command::new(PROGRAM).args(words).env("TIDEMARK_URL", &url)).await;
     cluster.load(&ranked(0..5)).await;
     let fields = json!({"docket": "24-1138", "note": NAME});
     let put = json!([{"op": "put", "id": name(0), "revision": 2, "text": NAME, "fields": fields}]);

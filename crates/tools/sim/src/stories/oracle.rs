@@ -189,7 +189,7 @@ impl<'a> Case<'a> {
     fn left_by(&self, decision: &Decision) -> Option<Withholding<'a>> {
         let &Decision { revision, call, only_vectors, .. } = decision;
         let (through, is_sure) = match decision.word {
-            Word::Public => (revision - 1, !only_vectors),
+            Word::Public => (revision - 1, true),
             Word::Sealed => {
                 (EVERY_REVISION, !only_vectors && self.may_be_deleted_through(call.saved) < revision)
             }
@@ -288,7 +288,10 @@ impl<'a> Case<'a> {
                 .any(|(text, _)| text.revision >= revision && is_other(text))
         };
         match outcome {
-            _ if word != Word::Public || only_vectors => Ok(()),
+            _ if word != Word::Public => Ok(()),
+            // Nobody can read a vector, and no text of its revision is listed.
+            Outcome::Done(_) if only_vectors => Err("vectors are released without their text"),
+            _ if only_vectors => Ok(()),
             Outcome::Done(_)
                 if rivals(self.surely_over(revision, when).collect(), &|it| self.is_replaced(it, looked)) =>
             {

@@ -125,6 +125,13 @@ impl Story {
         self.client.read(Index::Keyword, request).await.unwrap().documents.remove(0).text.unwrap()
     }
 
+    /// Whether the index holds each of these filings, and withholds it.
+    async fn withholds(&self, index: Index, numbers: Range<u64>) -> bool {
+        let request = ReadRequest { ids: numbers.map(filings::id).collect(), ..ReadRequest::default() };
+        let documents = self.client.read(index, request).await.unwrap().documents;
+        documents.iter().all(|it| it.veiled && it.text.is_none() && it.vector.is_none())
+    }
+
     async fn assert_has_seal_and_puts(&self) {
         assert_eq!(count_held(&self.client, 0..1, Session::default()).await, 0, "the seal is gone");
         for index in Index::ALL {
@@ -363,7 +370,7 @@ async fn a_lost_put_undoes_no_later_correction_and_escapes_no_later_seal_by_filt
     story.recover().await;
     assert_eq!([story.text(100).await, story.text(103).await], ["corrected", "lost"]);
     for index in [Index::Keyword, Index::Dense] {
-        assert_eq!(story.revisions(index, 101..103).await, [None; 2]);
+        assert!(story.withholds(index, 101..103).await);
     }
 }
 
@@ -385,17 +392,21 @@ async fn a_lost_put_escapes_no_later_seal_by_filter_though_the_clocks_went_back(
     lift_rule(&story.client, make_rule(&story.client, "sealed").await).await;
     story.cluster.boot(&story.witness);
     story.until_healthy().await;
-    assert_eq!(story.revisions(Index::Keyword, 100..101).await, [None]);
+    assert!(story.withholds(Index::Keyword, 100..101).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_loses_its_peers_while_it_hands_over_can_be_chosen_by_another_recovery() {
-    let story = Story::of_lost(async |client| put_text(client, 100, "public again", "lifted").await).await;
-    make_rule(&story.client, "lifted").await;
+    let story = Story::of_lost(async |client| put_text(client, 100, "lost", "public").await).await;
     let Story { cluster, logs, witness, .. } = &story;
     cluster.boot(witness);
     until_closed(&story.client).await;
+    // It can't compare itself with them, so its handover has begun and not ended.
+    for peer in &cluster.with_role(Role::Shard)[1..] {
+        cluster.bed.network.cut(witness, peer);
+    }
     story.force_recovery().await;
+    assert!(!cluster.is_ready(witness));
     cluster.with_role(Role::Shard)[1..].iter().for_each(|peer| cluster.retire(peer));
     sleep(seconds(20)).await;
     cluster.force_recovery(logs).await.unwrap();
@@ -404,7 +415,7 @@ async fn a_replica_that_loses_its_peers_while_it_hands_over_can_be_chosen_by_ano
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_put_waits_for_the_lifting_of_a_rule_that_was_lost_with_it() {
+async fn a_lost_put_is_withheld_and_not_dropped_if_the_lifting_of_its_rule_was_lost_with_it() {
     let rule = std::cell::OnceCell::new();
     let make = async |client: &Client| rule.set(make_rule(client, "lifted").await).unwrap();
     let lift = async |client: &Client| lift_rule(client, rule.get().unwrap().clone()).await;
@@ -419,14 +430,15 @@ async fn a_lost_put_waits_for_the_lifting_of_a_rule_that_was_lost_with_it() {
     lift(&story.client).await;
     story.open().await;
     story.until_healthy().await;
+    assert!(story.withholds(Index::Keyword, 100..101).await);
+    settle_all(&story.client, "public", false).await;
     assert_eq!(story.text(100).await, "public again");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_veil_that_only_one_replica_had_is_given_back() {
+async fn a_doubt_that_only_one_replica_had_is_given_back() {
     let story = Story::of_lost(async |client| {
         make_rule(client, "sealed").await;
-        // It keeps its revision, so it gets a veil and no delete.
         correct_text(client, 0, "moved", "sealed").await;
     })
     .await;
@@ -873,7 +885,7 @@ async fn a_handover_that_finds_the_log_full_outlives_the_witnesss_files_and_a_po
     story.until_healthy().await;
     story.assert_has_seal_and_puts().await;
     assert_eq!(story.text(1).await, "corrected");
-    assert_eq!(story.revisions(Index::Dense, 101..102).await, [None], "a seal by filter covers it");
+    assert!(story.withholds(Index::Dense, 101..102).await, "a rule covers it");
     assert!(names("handover").is_empty());
     put_text(client, 200, "there is room", "public").await;
 }

@@ -28,9 +28,10 @@ struct Story {
     shards: Vec<Address>,
 }
 
+/// Only a "redaction" has a second revision.
 fn put(id: &str, text: &str) -> WriteRequest {
     let fields = from_value(json!({"state": text})).unwrap();
-    vec![Op::put_text(id, Revision(1), text, Some(fields))].into()
+    vec![Op::put_text(id, Revision(1 + u64::from(text == "redaction")), text, Some(fields))].into()
 }
 
 impl Story {
@@ -103,9 +104,9 @@ impl Story {
         write
     }
 
-    /// A put of the text "sealed" then leaves a veil.
+    /// A put of the text "sealed" then withholds its filing.
     async fn add_rule(&self) {
-        let rule = from_value(json!({"filter": {"state": "sealed"}, "imported": true})).unwrap();
+        let rule = from_value(json!({"filter": {"state": "sealed"}})).unwrap();
         self.client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
     }
 
@@ -127,7 +128,6 @@ impl Story {
         self.client.call(|gateway| async move { gateway.import_seals(seals).await }).await.unwrap();
     }
 
-    /// A lost veil can't be ordered against a text that it does not list, so an import withholds that.
     async fn settle_as_public(&self, id: &str) {
         assert_eq!(self.text_of(id).await, None);
         let query = DoubtQuery { id: Some(id.into()), cursor: None };
@@ -135,7 +135,7 @@ impl Story {
             let looks = vec![gateway.doubts(query).await?.filings.remove(0).look];
             gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await
         });
-        settle.await.unwrap();
+        assert!(settle.await.unwrap().changed.is_empty());
     }
 
     async fn boot(&self, shards: &[Address]) {
@@ -249,7 +249,7 @@ async fn a_replica_that_returns_late_hands_over_its_puts_and_undoes_no_correctio
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_historys_veil_hides_its_draft_and_spares_the_correction() {
+async fn a_lost_historys_doubt_hides_its_draft_and_lets_the_redaction_be_released() {
     for replicas in [1, 2] {
         let story = Story::begin(1, replicas).await;
         let (away, peers) = story.shards.split_at(1);
@@ -261,15 +261,16 @@ async fn a_lost_historys_veil_hides_its_draft_and_spares_the_correction() {
         story.save("a", "sealed").await;
         story.second_recovery(away).await;
         story.boot(peers).await;
-        story.save("a", "corrected").await;
+        story.save("a", "redaction").await;
         story.boot(away).await;
-        story.assert_text("a", "corrected").await;
+        story.settle_as_public("a").await;
+        story.assert_text("a", "redaction").await;
         assert_eq!(story.text_of("hidden").await, None);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_draft_that_comes_before_its_veil_returns_is_withheld() {
+async fn a_draft_that_comes_before_its_doubt_returns_is_withheld() {
     let story = Story::begin(1, 1).await;
     story.first_recovery().await;
     story.save("a", "draft").await;
@@ -282,7 +283,7 @@ async fn a_draft_that_comes_before_its_veil_returns_is_withheld() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_draft_that_a_peer_took_before_its_veil_was_handed_over_is_withheld() {
+async fn a_draft_that_a_peer_took_before_its_doubt_was_handed_over_is_withheld() {
     let story = Story::begin(1, 2).await;
     let (witness, peer) = story.shards.split_at(1);
     story.cluster.kill(&peer[0]);
@@ -294,10 +295,11 @@ async fn a_draft_that_a_peer_took_before_its_veil_was_handed_over_is_withheld() 
     story.second_recovery(witness).await;
     story.boot(peer).await;
     story.save("a", "draft").await;
-    story.save("b", "corrected").await;
+    story.save("b", "redaction").await;
     story.boot(witness).await;
     assert_eq!(story.text_of("a").await, None, "the draft is shown");
-    story.assert_text("b", "corrected").await;
+    story.settle_as_public("b").await;
+    story.assert_text("b", "redaction").await;
 }
 
 /// Two puts of a filing are stamped while its shard is away, so the partition lifts both. Returns the second, which is unsent.
@@ -313,15 +315,16 @@ async fn delay_across_a_lift(text: &str) -> (Story, WriteRequest) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_delayed_put_that_matches_a_rule_veils_the_lifted_put_before_it() {
+async fn a_delayed_put_that_matches_a_rule_withholds_the_lifted_put_before_it() {
     let (story, delayed) = delay_across_a_lift("sealed").await;
     story.add_rule().await;
     story.send(&delayed).await;
     assert_eq!(story.text_of("a").await, None);
 
-    story.save("a", "corrected").await;
+    story.save("a", "redaction").await;
+    story.settle_as_public("a").await;
     story.send(&delayed).await;
-    story.assert_text("a", "corrected").await;
+    story.assert_text("a", "redaction").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -337,7 +340,7 @@ async fn a_delayed_put_that_replaces_a_lifted_one_is_not_called_superseded() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_veil_that_was_exported_from_a_lost_history_spares_the_correction() {
+async fn a_doubt_that_was_exported_from_a_lost_history_lets_the_redaction_be_released() {
     let story = Story::begin(1, 2).await;
     let (lost, peer) = story.shards.split_at(1);
     story.cluster.kill(&peer[0]);
@@ -348,15 +351,15 @@ async fn a_veil_that_was_exported_from_a_lost_history_spares_the_correction() {
     let seals = story.export_seals().await;
     story.second_recovery(lost).await;
     story.boot(peer).await;
-    story.save("a", "corrected").await;
+    story.save("a", "redaction").await;
     story.import_seals(seals).await;
     story.settle_as_public("a").await;
-    story.assert_text("a", "corrected").await;
+    story.assert_text("a", "redaction").await;
 }
 
 /// The lost history's stamps are above the log's numbers at the first import, and among those that it has stepped over at the second.
 #[tokio::test(start_paused = true)]
-async fn a_lost_historys_exported_veil_hides_earlier_puts_and_no_correction_whenever_it_is_imported() {
+async fn a_lost_historys_exported_doubt_hides_earlier_puts_and_no_released_one_whenever_it_is_imported() {
     for restarts in [0, 24] {
         let story = Story::begin(1, 2).await;
         let (lost, peer) = story.shards.split_at(1);
@@ -372,18 +375,18 @@ async fn a_lost_historys_exported_veil_hides_earlier_puts_and_no_correction_when
         let lost_commit = story.newest().await;
         story.second_recovery(lost).await;
         story.boot(peer).await;
-        story.save("a", "corrected").await;
+        story.save("a", "redaction").await;
         story.restart(1, restarts).await;
         assert_eq!(story.newest().await > lost_commit, restarts > 0);
         story.import_seals(seals).await;
         story.settle_as_public("a").await;
         let texts = [story.text_of("a").await, story.text_of("hidden").await];
-        assert_eq!(texts, [Some("corrected".into()), None], "after {restarts} restarts");
+        assert_eq!(texts, [Some("redaction".into()), None], "after {restarts} restarts");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_historys_exported_veil_hides_the_put_that_a_shard_kept_from_that_history() {
+async fn a_lost_historys_exported_doubt_hides_the_put_that_a_shard_kept_from_that_history() {
     let story = Story::begin(1, 2).await;
     let (lost, kept) = story.shards.split_at(1);
     story.first_recovery().await;
@@ -395,18 +398,18 @@ async fn a_lost_historys_exported_veil_hides_the_put_that_a_shard_kept_from_that
     story.save("a", "sealed").await;
     let seals = story.export_seals().await;
     story.second_recovery(lost).await;
-    story.save("a", "corrected").await;
+    story.save("a", "redaction").await;
     story.boot(kept).await;
     story.assert_text("hidden", "earlier").await;
     story.import_seals(seals).await;
     story.settle_as_public("a").await;
-    assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("corrected".into()), None]);
+    assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("redaction".into()), None]);
 }
 
-/// All disks go back to a time long after a recovery. The lost veil's stamp is then above the log's numbers, or among those
+/// All disks go back to a time long after a recovery. The lost doubt's stamp is then above the log's numbers, or among those
 /// that restarts have stepped over, just as if that recovery had lost it.
 #[tokio::test(start_paused = true)]
-async fn an_exported_veil_that_old_disks_lost_hides_the_puts_since_an_earlier_recovery() {
+async fn an_exported_doubt_that_old_disks_lost_hides_the_puts_since_an_earlier_recovery() {
     for restarts in [0, 24] {
         let story = Story::begin(1, 1).await;
         story.recover_on(0).await;
@@ -429,14 +432,14 @@ async fn an_exported_veil_that_old_disks_lost_hides_the_puts_since_an_earlier_re
 
         story.import_seals(seals).await;
         assert_eq!(story.text_of("a").await, None, "{restarts} restarts");
-        story.save("a", "corrected").await;
-        story.assert_text("a", "corrected").await;
+        story.save("a", "redaction").await;
+        story.settle_as_public("a").await;
+        story.assert_text("a", "redaction").await;
     }
 }
 
-/// Nothing tells this from a history in which the third recovery lost the veil, and "corrected" was the text before it.
 #[tokio::test(start_paused = true)]
-async fn an_exported_veil_that_is_imported_again_leaves_a_put_that_was_found_public() {
+async fn an_exported_doubt_that_is_imported_again_leaves_a_put_that_was_found_public() {
     let story = Story::begin(1, 2).await;
     let (lost, peer) = story.shards.split_at(1);
     story.cluster.kill(&peer[0]);
@@ -446,19 +449,19 @@ async fn an_exported_veil_that_is_imported_again_leaves_a_put_that_was_found_pub
     let seals = story.export_seals().await;
     story.second_recovery(lost).await;
     story.boot(peer).await;
-    story.save("a", "corrected").await;
+    story.save("a", "redaction").await;
     story.recover_again().await;
     story.import_seals(seals.clone()).await;
     story.settle_as_public("a").await;
 
-    story.save("a", "corrected").await;
+    story.save("a", "redaction").await;
     story.import_seals(seals).await;
-    story.assert_text("a", "corrected").await;
+    story.assert_text("a", "redaction").await;
 }
 
 /// The lost history's stamps are among the numbers that a third recovery steps over, as those of its own lost commits are.
 #[tokio::test(start_paused = true)]
-async fn a_lost_historys_exported_veil_spares_the_correction_after_a_further_recovery() {
+async fn a_lost_historys_exported_doubt_lets_the_redaction_be_released_after_a_further_recovery() {
     let story = Story::begin(1, 2).await;
     let (lost, peer) = story.shards.split_at(1);
     story.save("hidden", "earlier").await;
@@ -472,9 +475,9 @@ async fn a_lost_historys_exported_veil_spares_the_correction_after_a_further_rec
     let seals = story.export_seals().await;
     story.second_recovery(lost).await;
     story.boot(peer).await;
-    story.save("a", "corrected").await;
+    story.save("a", "redaction").await;
     story.recover_again().await;
     story.import_seals(seals).await;
     story.settle_as_public("a").await;
-    assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("corrected".into()), None]);
+    assert_eq!([story.text_of("a").await, story.text_of("hidden").await], [Some("redaction".into()), None]);
 }
