@@ -12,7 +12,7 @@ Of the 43 known issues of 0.3.0, fourteen came from seals by filter, and each pa
 
 ## The design
 A cluster keeps four sets, which only grow: deletes, veils, orders, and the ends of orders. Moving seals is a union.
-[`crates/base/seals`](../crates/base/seals/src/lib.rs) has no I/O and gives every verdict. Its [stories](../crates/base/seals/tests/stories/stories.txt) run in 10 ms.
+[`crates/base/seals`](../crates/base/seals/src/lib.rs) has no I/O and gives every verdict. Its stories run in 10 ms.
 
 A **veil** has a filing's key, the version that matched, and hashes of the values that matched. It hides the lower versions, and any
 of its own revision that have those values. It travels in commit records, as a delete does, so it binds lagging replicas too.

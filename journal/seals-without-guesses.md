@@ -26,10 +26,10 @@ later seals still only take filings away, which cursors and the cache of gone ro
 ## Refilling
 
 A restore, a forced recovery, an import of a new order and `tidemark seals refill` begin a refill. `tidemark seals caught-up` ends it. `accept-backup` and `accept-loss` each end [their own cause](bugs/accept-loss-ends-another-refill.md) of it.
-It closes nothing. The state is [part of the version](../crates/base/seals/src/screen.rs) that a batch is screened by, and during a refill so are the ended orders.
+It closes nothing. The state is part of the version that a batch is screened by, and during a refill so are the ended orders.
 So every put is screened under the state in which it lands.
 
-[The verdict](../crates/base/seals/src/puts.rs) on a put that would win:
+The verdict on a put that would win:
 
 | The put matches | Usually | During a refill, or if its writer is behind the rule |
 | --- | --- | --- |
@@ -48,7 +48,7 @@ A put that repeats the row which is shown raises no doubt. A watermark can only 
 | --- | --- | --- |
 | Passing a veil | A veil lists the digests of its revision's earlier puts. A put with one of them is doubted, as is any if the list is unknown | [A resent draft](bugs/resent-draft-lifts-veil.md) |
 | Vectors | A mark in the keyword log seals a draft's replaced vectors. A request that names a past view first saves the marks that are due | [A hold's vectors](bugs/hold-gives-veiled-vectors.md) |
-| Imports | An export has the digests of the rows that it shows despite a veil or an ended seal. The importer sweeps for ended seals, and doubts any other such row | [`import.rs`](../crates/base/seals/src/import.rs) |
+| Imports | An export has the digests of the rows that it shows despite a veil or an ended seal. The importer sweeps for ended seals, and doubts any other such row | `import.rs` |
 | Order | A put without `stamp` never replaces other content of its revision, and a put that loses is reported. Arrivals are no longer dated | [`precedence.rs`](../crates/cluster/gateway/src/ingest/precedence.rs) |
 
 ## What changed from the first design

@@ -6,7 +6,7 @@
 
 **Cause.** A finding named its doubt by a nonce that comes from the put's stamp, and the new cluster stamps the put anew. A restore went by the rule's date, which an import resets.
 
-**Fix.** A finding leaves a [clearance](../../crates/base/seals/src/puts.rs) of one text and revision from one cause, which holds in any cluster. So a later seal still doubts that text. An imported veil passes the text that its cluster showed.
+**Fix.** A finding leaves a clearance of one text and revision from one cause, which holds in any cluster. So a later seal still doubts that text. An imported veil passes the text that its cluster showed.
 
 A put that was never found public is still doubted if it is delivered again, and its doubt may cover the filing's later revisions.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The settlement ended the doubt over both texts, although the admin had seen only the second.
 
-**Fix.** A public finding leaves [a note](../../crates/base/seals/src/unjudged.rs) of the doubted put if another has replaced it, and receipts withhold that put. A restore [doubts it again](restore-shows-a-draft-in-doubt.md).
+**Fix.** A public finding leaves a note of the doubted put if another has replaced it, and receipts withhold that put. A restore [doubts it again](restore-shows-a-draft-in-doubt.md).
 
 The first fix veiled that put, and a tester showed that this sealed public data for good. The put may have the very text that was found public. The veil also covered the revision's earlier puts, and in another cluster any that was sent with `only_if_newer`.
 

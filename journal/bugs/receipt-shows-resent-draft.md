@@ -6,7 +6,7 @@
 
 **Cause.** The note that a public finding saved named one stamp. The veil that it had replaced covered earlier ones too, but sealed public texts.
 
-**Fix.** [The notes](../../crates/base/seals/src/unjudged.rs) also name the values that the put was doubted for. Receipts withhold every earlier put that has one of them.
+**Fix.** The notes also name the values that the put was doubted for. Receipts withhold every earlier put that has one of them.
 
 **Test.** `tests/bugs/fixed/receipt_shows_resent_draft.py`.
 

@@ -1,7 +1,5 @@
 # After a restart of the voters, a finished seal's last call gets 404
 
-This bug is open.
-
 **Found by** the simulated stories, in one of 350 seeds.
 
 **How it shows.** A `--through` seal has ended its sweep, and has one call left, to name values in doubt. Most voters restart. That call then says that a forced recovery may have lost the seal.
@@ -9,6 +7,6 @@ The seal holds, and making it again succeeds.
 
 **Cause.** Any step of the log sends a cursor back to its order's sweep. The last cursor does not name its order, and an ended one can't be found by its filter.
 
-**Fix.** None has been tried, as it was found too late. That cursor should name its order.
+**Fix.** There is no last call any more: [a rule withholds other spellings](../rules-withhold.md), and stands after its sweep.
 
-**Test.** `tests/bugs/open/restart_disowns_finished_seal.py`.
+**Test.** `tests/bugs/fixed/restart_disowns_finished_seal.py`.
