@@ -5,14 +5,17 @@ use std::{fmt, str::FromStr};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Digest, DocKey, Doubt, FilingFact, Filter, Revision, Scalar, Sealing, Settled, Veil,
+    Commit, Digest, DocKey, Doubt, FilingFact, Filter, Revision, Scalar, Sealing, Settled, Veil,
     limits::{MAX_ID_BYTES, MAX_REVISION},
     short_hash,
 };
 
-use crate::{EndedOrder, RuleId, StandingOrder};
+use crate::{
+    EndedOrder, RuleId, StandingOrder,
+    earlier::{PastSeal, Reach},
+};
 
-/// No text of an earlier release has a colon.
+/// No text of 0.3.0 or earlier has a colon.
 const PREFIX: &str = "f:";
 
 /// Its text is one word: a prefix, and base64. That ends in a checksum, because a damaged fact would seal the wrong thing for good.
@@ -58,7 +61,7 @@ impl Fact {
     }
 
     /// Whether a cluster could have made it. A checksum shows only that it has not changed since someone wrote it.
-    pub(crate) fn is_lawful(&self) -> bool {
+    fn is_lawful(&self) -> bool {
         let is_revision = |revision: Revision| (1..=MAX_REVISION).contains(&revision.0);
         let is_for_seals = |filter: &Filter| {
             let mut values = filter.0.iter().flat_map(|(_, condition)| condition.scalars());
@@ -92,6 +95,13 @@ impl Fact {
         }
     }
 
+    fn decode(base64: &str) -> Option<Self> {
+        match postcard::take_from_bytes::<(Self, [u8; 4])>(&BASE64.decode(base64).ok()?) {
+            Ok(((fact, checksum), [])) if checksum == fact.checksum() => Some(fact),
+            _ => None,
+        }
+    }
+
     fn checksum(&self) -> [u8; 4] {
         (short_hash(self) as u32).to_le_bytes()
     }
@@ -108,12 +118,30 @@ impl FromStr for Fact {
     type Err = InvalidFact;
 
     fn from_str(text: &str) -> Result<Self, InvalidFact> {
-        let bytes = BASE64.decode(text.strip_prefix(PREFIX).ok_or(InvalidFact)?).map_err(|_| InvalidFact)?;
-        match postcard::take_from_bytes::<(Self, [u8; 4])>(&bytes) {
-            Ok(((fact, checksum), [])) if checksum == fact.checksum() && fact.is_lawful() => Ok(fact),
-            _ => Err(InvalidFact),
-        }
+        let fact = match text.strip_prefix(PREFIX) {
+            Some(rest) => without_cluster(rest).and_then(Self::decode),
+            None => past_seal(text).map(|it| Self::Ended(it.into())),
+        };
+        fact.filter(Self::is_lawful).ok_or(InvalidFact)
     }
+}
+
+/// 0.5.0 added `~CLUSTER` to a fact. 0.4.0 put notes between the two, as in `~1000500-2000900.CLUSTER`.
+fn without_cluster(text: &str) -> Option<&str> {
+    let Some((fact, rest)) = text.split_once('~') else { return Some(text) };
+    rest.rsplit(['~', '.']).next().filter(|cluster| cluster.len() == 32).map(|_| fact)
+}
+
+/// Reads a past seal as 0.3.0 exported it. Its audit log added the time of the sweep, and a commit after a dot.
+fn past_seal(text: &str) -> Option<PastSeal> {
+    let (text, commit) = match text.split_once('.') {
+        Some((text, commit)) => (text, Some(Commit(commit.parse().ok()?))),
+        None => (text, None),
+    };
+    let bytes = BASE64.decode(text).ok()?;
+    let ((id, filter, through, ended), rest) = postcard::take_from_bytes(&bytes).ok()?;
+    let swept_before = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
+    Some(PastSeal { id, filter, through, ended, swept_before, reach: Reach { commit, time: Some(ended) } })
 }
 
 #[cfg(test)]
@@ -146,6 +174,16 @@ mod tests {
         }
         for revision in [0, MAX_REVISION + 1] {
             assert!(!reads(Fact::Veil(Veil::whole(DocKey::of("a"), Revision(revision)))));
+        }
+    }
+
+    #[test]
+    fn an_earlier_releases_word_is_read_unless_its_cluster_is_cut_short() {
+        let fact = Fact::Veil(Veil::whole(DocKey::of("a"), Revision(3)));
+        for between in ["~", "~~", "~.", "~~1000500-2000900."] {
+            let text = format!("{fact}{between}{:032x}", 7);
+            assert_eq!(text.parse().as_ref(), Ok(&fact));
+            assert!((fact.to_string().len() + 1..text.len()).all(|end| text[..end].parse::<Fact>().is_err()));
         }
     }
 

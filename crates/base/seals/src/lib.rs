@@ -24,7 +24,6 @@ mod order;
 mod orders;
 mod receipts;
 mod settle;
-mod transfer;
 
 pub use book::{Kinship, Moment, OrderBook, OrderChange, Refused, RulesVersion};
 pub use catch::{Catcher, Row};
@@ -33,4 +32,3 @@ pub use order::{End, EndedOrder, Extent, OrderId, RuleId, SealOrder, StandingOrd
 pub use orders::{Edition, EndedOrders, Orders, StandingOrders};
 pub use receipts::LaterRules;
 pub use settle::{Case, Settlement};
-pub use transfer::ExportedFact;

@@ -11,7 +11,7 @@ use std::fmt::{Arguments, Write};
 
 use tidemark_api::{ApiError, Seal};
 use tidemark_core::{DocKey, Index, Revision, record::Delete};
-use tidemark_seals::{ExportedFact, Fact};
+use tidemark_seals::Fact;
 
 use self::keeper::Announcement;
 pub use self::keeper::{EventNumber, KEEPING_TIME, Keeper, STOP, keep_with, stop};
@@ -59,23 +59,19 @@ impl Audit {
         audit
     }
 
-    /// Gives each fact's name, and the text by which it can be added again.
-    pub fn of_facts(cluster: u128, facts: &[Fact]) -> Self {
-        Self::of_exported(facts.iter().map(|fact| ExportedFact::new(fact.clone(), Some(cluster))))
-    }
-
-    /// The same for any cluster's facts. Those of single filings are left out, since they are listed with the deletes of their commit.
-    pub fn of_exported(facts: impl Iterator<Item = ExportedFact>) -> Self {
+    /// Gives each fact's name, and the text by which it can be added again. Those of single filings are left out, since
+    /// they are listed with the deletes of their commit.
+    pub fn of_facts(facts: &[Fact]) -> Self {
         let mut events = Vec::new();
-        for exported in facts {
-            let (action, name) = match &exported.fact {
+        for fact in facts {
+            let (action, name) = match fact {
                 Fact::Standing(standing) => (KEEP_ORDER, standing.order.rule().to_string()),
                 Fact::Ended(ended) => {
                     (END_ORDER, format!("{} through {} part", ended.id.rule, ended.through))
                 }
                 _ => continue,
             };
-            let text = exported.to_string();
+            let text = fact.to_string();
             let parts = text.len().div_ceil(EVENT_BYTES);
             for (number, part) in (1..).zip(text.as_bytes().chunks(EVENT_BYTES)) {
                 events.push((action, format!("{name} {number}/{parts} {}", String::from_utf8_lossy(part))));
@@ -200,7 +196,7 @@ impl DeleteList {
     }
 
     /// The entry has no `@`, so that nobody repeats it as a delete.
-    pub fn push_fact(&mut self, id: Option<&str>, fact: &ExportedFact) {
+    pub fn push_fact(&mut self, id: Option<&str>, fact: &Fact) {
         let quoted = id.map(|id| on_one_line(&serde_json::to_string(id).expect("text is plain data")));
         add(&mut self.facts, format_args!(" fact({})={fact}", quoted.unwrap_or_default()));
     }

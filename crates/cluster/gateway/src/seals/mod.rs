@@ -11,7 +11,7 @@ mod sweep;
 use tidemark_api::ApiError;
 use tidemark_core::Doubt;
 use tidemark_log::Submission;
-use tidemark_seals::{ExportedFact, Fact, Orders, RuleId};
+use tidemark_seals::{Fact, Orders, RuleId};
 use tidemark_wire::Refusal;
 use tokio::time::Instant;
 
@@ -41,7 +41,7 @@ impl Services {
         to: &mut Submission,
         listed: &mut DeleteList,
     ) {
-        listed.push_fact(id, &ExportedFact::new(Fact::Doubt(doubt.clone()), Some(self.cluster)));
+        listed.push_fact(id, &Fact::Doubt(doubt.clone()));
         to.facts.push(doubt.into());
     }
 }

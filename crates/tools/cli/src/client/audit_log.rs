@@ -22,7 +22,7 @@ use tidemark_core::{Cause, DocKey, Doubt, Index, Revision, Sealing, Timestamp, r
 use tidemark_gateway::audit::{
     ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, HEAR_OF, KEEP_ORDER, NOT_SAVED, STOP,
 };
-use tidemark_seals::{ExportedFact, Fact, RuleId, StandingOrder};
+use tidemark_seals::{Fact, RuleId, StandingOrder};
 use tidemark_wire::log::StandIn;
 
 use self::{
@@ -48,7 +48,7 @@ enum Change {
 impl Change {
     fn fact(&self) -> Option<Fact> {
         let Self::Fact(word) = self else { return None };
-        word.parse().ok().map(|exported: ExportedFact| exported.fact)
+        word.parse().ok()
     }
 }
 
@@ -249,7 +249,7 @@ impl Changes {
                 let nonce = short_hash(&("unknown outcome", through));
                 let (cause, if_sealed) = (Cause::UnknownOutcome, Sealing::Delete(through));
                 let doubt = Doubt { key, nonce, id: None, through, cause, if_sealed };
-                Entry::of_fact(ExportedFact::new(Fact::Doubt(doubt), None).to_string())
+                Entry::of_fact(Fact::Doubt(doubt).to_string())
             }
             Change::Fact(word) => Entry::of_fact(word),
         });
@@ -261,7 +261,7 @@ impl Changes {
 }
 
 fn fact(word: String) -> Option<Change> {
-    word.parse::<ExportedFact>().is_ok().then_some(Change::Fact(word))
+    word.parse::<Fact>().is_ok().then_some(Change::Fact(word))
 }
 
 /// Reads an id in JSON from the start of `text`, and returns it with the rest.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tidemark_client::api::{Seal, SearchFilter, json_problem};
 use tidemark_core::Timestamp;
-use tidemark_seals::{ExportedFact, Fact};
+use tidemark_seals::Fact;
 
 /// Each version has added kinds of fact, which an earlier program would refuse or misread. Version 8 has releases.
 const VERSION: u32 = 8;
@@ -32,7 +32,7 @@ pub enum Entry {
         created: Timestamp,
     },
     Seal(Seal),
-    /// A standing order. This and the next four are words of [`ExportedFact`].
+    /// A standing order. This and the next four are words of [`Fact`].
     Order(String),
     /// An ended order.
     PastSeal(String),
@@ -45,7 +45,7 @@ pub enum Entry {
 
 impl Entry {
     pub fn of_fact(word: String) -> Result<Self> {
-        Ok(match word.parse::<ExportedFact>().context("a seal can't be read; run a newer Tidemark")?.fact {
+        Ok(match word.parse::<Fact>().context("a seal can't be read; run a newer Tidemark")? {
             Fact::Standing(_) => Self::Order(word),
             Fact::Ended(_) => Self::PastSeal(word),
             Fact::Veil(_) | Fact::ExportedVeil(_) => Self::Veil(word),

@@ -13,7 +13,7 @@ use tidemark_client::{
     api::{SealImport, SealRule, SealRuleList, SearchFilter},
 };
 use tidemark_core::{Revision, Timestamp, limits::MAX_BATCH_OPS};
-use tidemark_seals::{End, ExportedFact, Extent, Fact, RuleId, SealOrder, StandingOrder};
+use tidemark_seals::{End, Extent, Fact, RuleId, SealOrder, StandingOrder};
 
 use super::{
     doubts,
@@ -118,7 +118,7 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
             | Entry::PastSeal(word)
             | Entry::Veil(word)
             | Entry::Doubt(word)
-            | Entry::Settlement(word) => match word.parse::<ExportedFact>()?.fact {
+            | Entry::Settlement(word) => match word.parse::<Fact>()? {
                 Fact::Standing(StandingOrder { order, .. }) => standing.push(order),
                 Fact::Ended(order) => ends.push((order, word)),
                 Fact::FoundPublic(it) | Fact::Note(it) if it.reopened().is_none() => releases.push(word),
@@ -137,9 +137,7 @@ pub async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>
     let (last, first): (Vec<_>, Vec<_>) = ends
         .into_iter()
         .partition(|(end, _)| filters.contains(&end.id.rule) && !matches!(end.end, End::Earlier(_)));
-    let word = |order: &SealOrder| {
-        ExportedFact::new(Fact::Standing(StandingOrder::foreign(order.clone())), None).to_string()
-    };
+    let word = |order: &SealOrder| Fact::Standing(StandingOrder::foreign(order.clone())).to_string();
     batches.send_all(first.into_iter().map(|(_, word)| word)).await?;
     batches.send_all(standing.iter().map(word)).await?;
     batches.send_all(last.into_iter().map(|(_, word)| word)).await?;

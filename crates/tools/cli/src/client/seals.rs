@@ -8,10 +8,12 @@ use tidemark_client::{
     Client,
     api::{Lifted, OldSeal, SealRule, SealRuleList},
 };
-use tidemark_core::Revision;
+use tidemark_core::{Filter, Revision};
+use tidemark_seals::RuleId;
 
 use super::{
     audit_log, doubts,
+    filter::FilterArgs,
     output::table,
     seal::patiently,
     seal_file,
@@ -22,8 +24,8 @@ pub type Args = super::Subcommands<Command>;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the rules that `seal --where` has made
-    Rules,
+    /// List the rules that `seal --where` has made. With --where or --filter, only those of that very filter
+    Rules(FilterArgs),
     /// End a rule, once its docket is public again. What it has withheld stays withheld
     Lift {
         #[arg(value_name = "RULE")]
@@ -52,7 +54,9 @@ pub enum Command {
 pub async fn run(Args { command, format, client }: Args) -> Result<()> {
     let client = Client::new(&client)?;
     match command {
-        Command::Rules => format.print(&client.seal_rule_list().await?, describe_all),
+        Command::Rules(filter) => {
+            format.print(&of_filter(client.seal_rule_list().await?, filter.filter().0), describe_all)
+        }
         Command::Lift { id } => format.print(&client.lift_seal_rule(&id).await?, describe_lift),
         Command::Withheld => doubts::list(&client, &format).await,
         Command::Settle(args) => doubts::settle(&client, &format, args).await,
@@ -83,6 +87,17 @@ pub(super) fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("a filter is plain data")
 }
 
+/// An old seal has only a hash of its filter, so this is the way to tell which docket it is for.
+fn of_filter(mut list: SealRuleList, mut filter: Filter) -> SealRuleList {
+    if !filter.0.is_empty() {
+        filter.0.sort_by(|a, b| a.0.cmp(&b.0));
+        let is_meant = |id: &str| id.parse() == Ok(RuleId::of(&filter));
+        list.rules.retain(|it| is_meant(&it.id));
+        list.old_seals.retain(|it| is_meant(&it.id));
+    }
+    list
+}
+
 fn extent(through: Option<Revision>) -> String {
     through.map_or("all".into(), |revision| format!("through {revision}"))
 }
@@ -103,7 +118,8 @@ fn describe_all(SealRuleList { rules, old_seals }: &SealRuleList) -> String {
         return describe(rules);
     }
     format!(
-        "{}\n\nThese seals by filter had ended before 0.6.0. Each withholds the puts that match it, until it is lifted:\n{}",
+        "{}\n\nThese seals by filter had ended before 0.6.0. Each withholds the puts that match it, until it is lifted. \
+         To find a docket's, add the --where that made it:\n{}",
         describe(rules),
         table(["old seal", "revisions"], old_seals.iter().map(|it| [it.id.clone(), extent(it.through)]))
     )

@@ -146,7 +146,7 @@ async fn a_rule_whose_lift_has_no_outcome_stands_and_is_named() {
     assert_says(&said, &["whether these rules were lifted, so they stand", r#"{"docket":["sealed"]}"#]);
     new.load(&[in_docket(0, 2, "open"), in_docket(2, 1, "sealed")]).await;
     crate::closure::open(&new).await;
-    crate::backup::deciding::release(&new, &[0, 2]).await;
+    crate::deciding::release(&new, &[0, 2]).await;
     assert_eq!(shown(&new).await, names(0..3));
     let opened = new.post("/v1/receipts/open", json!({"receipt": cited["receipt"]})).await.unwrap();
     assert_eq!(ids(&opened), names([1]));
@@ -203,8 +203,8 @@ async fn repeating_the_whole_log_makes_the_lost_seals_of_a_slow_clock_and_no_oth
 
     // These seals survive. Filing 0 is redacted, and 1 and 2 come to dockets that are no longer sealed.
     old.load(&[in_docket(0, 1, "redacted")]).await;
-    let rule = crate::backup::deciding::make_rule(&old, "redacted", "--through 1").await;
-    crate::backup::deciding::lift(&old, &rule).await;
+    let rule = crate::deciding::make_rule(&old, "redacted", "--through 1").await;
+    crate::deciding::lift(&old, &rule).await;
     seal_and_lift("reopened").await;
     old.load(&[in_docket(0, 2, "redacted"), in_docket(1, 1, "redacted"), in_docket(2, 1, "reopened")]).await;
     old.load(&[in_docket(3, 1, "open"), in_docket(4, 1, "lifted")]).await;

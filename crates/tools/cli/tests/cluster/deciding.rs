@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidemark_core::{Commit, Condition, Filter, Revision, Scalar, Timestamp};
-use tidemark_seals::{ExportedFact, Extent, Fact, SealOrder, StandingOrder};
+use tidemark_seals::{Extent, Fact, SealOrder, StandingOrder};
 use tidemark_wire::map::Settings;
 
 use crate::{
@@ -55,7 +55,7 @@ pub async fn import_old_seal(cluster: &Cluster, docket: &str) {
     let filter = Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Text(docket.into())]))]);
     let order = SealOrder::new(filter.into(), Extent::Through(Revision(1)), Timestamp(0), 7);
     let ended = StandingOrder { swept_at: Some(Commit(1)), ..StandingOrder::foreign(order) }.ended();
-    let word = ExportedFact::new(Fact::Ended(ended), Some(1)).to_string();
+    let word = Fact::Ended(ended).to_string();
     cluster.post("/v1/seals", json!({"seals": [], "past_seals": [word]})).await.unwrap();
     while cluster.post("/v1/seal-orders/sweep", json!({})).await.unwrap()["unswept"] != 0 {}
 }
@@ -186,7 +186,14 @@ async fn an_old_seal_is_listed_and_withholds_until_it_is_lifted() {
     cluster.load(&[in_docket(0, 1, "ended")]).await;
     import_old_seal(&cluster, "ended").await;
     cluster.load(&[in_docket(1, 1, "ended"), in_docket(2, 2, "ended")]).await;
-    let id = desk.json(&cluster, "seals rules").await["old_seals"][0]["id"].as_str().unwrap().to_owned();
+    import_old_seal(&cluster, "other").await;
+    let found = desk.json(&cluster, "seals rules --where docket=ended").await["old_seals"].take();
+    assert_eq!(found.as_array().unwrap().len(), 1);
+    let id = found[0]["id"].as_str().unwrap().to_owned();
+    let rule =
+        desk.json(&cluster, "seal --where year=1990 --where court=ca1 --through 2").await["rule"].take();
+    let listed = desk.json(&cluster, "seals rules --where year=1990 --where court=ca1").await;
+    assert_eq!(listed, json!({"rules": [rule]}));
     assert_says(&desk.run(&cluster, "seals rules").await.unwrap(), &[&id, "before 0.6.0"]);
     lift(&cluster, &id).await;
     cluster.load(&[in_docket(3, 1, "ended")]).await;

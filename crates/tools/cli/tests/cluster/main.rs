@@ -12,6 +12,7 @@ mod check;
 mod closure;
 mod commands;
 mod cursors;
+mod deciding;
 mod earlier_readings;
 mod erasure;
 mod exhaustive;

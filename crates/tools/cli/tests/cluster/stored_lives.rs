@@ -12,7 +12,7 @@ use tidemark_wire::map::Settings;
 use tokio::process::Command;
 
 use crate::{
-    backup::deciding::settle,
+    deciding::settle,
     harness::*,
     seals::in_docket,
     upgrades::{create_to_store, create_with_shards, pack, unpack},

@@ -78,7 +78,7 @@ async fn outcomes(program: &str, cluster: &Cluster, root: &Path, receipts: &[Val
         run(program, root, &["open", "--url", &new.url]).await;
         // An earlier release's file does not say that this filing came after the lift.
         if new.get("/v1/doubts").await.is_ok_and(|page| page["filings"] != json!([])) {
-            crate::backup::deciding::release(&new, &[44]).await;
+            crate::deciding::release(&new, &[44]).await;
         }
         seen(&new, &[]).await
     };

@@ -8,7 +8,7 @@ use tidemark_check::Gateway;
 use tidemark_core::{Commit, Condition, Filter, Index, Revision, Scalar, Timestamp};
 use tidemark_gateway::keys::Key;
 use tidemark_log::LogClient;
-use tidemark_seals::{ExportedFact, Extent, Fact, SealOrder, StandingOrder};
+use tidemark_seals::{Extent, Fact, SealOrder, StandingOrder};
 use tidemark_sim::{Cluster, Shape, filings};
 use tokio::{
     sync::watch,
@@ -27,7 +27,7 @@ fn a_rule(is_old: bool) -> SealImport {
     let order = SealOrder::new(filter.into(), Extent::Through(Revision(2)), Timestamp(0), 7);
     let rule = StandingOrder { swept_at: Some(Commit(3)), ..StandingOrder::foreign(order) };
     let fact = if is_old { Fact::Ended(rule.ended()) } else { Fact::Standing(rule) };
-    SealImport { seals: Vec::new(), past_seals: vec![ExportedFact::new(fact, Some(1)).to_string()] }
+    SealImport { seals: Vec::new(), past_seals: vec![fact.to_string()] }
 }
 
 /// A hold outlasts a closure, so none may be placed on a commit from one, even for a moment: its gateway could die then.

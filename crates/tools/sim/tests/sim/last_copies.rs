@@ -8,7 +8,7 @@ use tidemark_check::Gateway;
 use tidemark_core::{Commits, Condition, Filter, Index, Revision, Scalar, Timestamp};
 use tidemark_env::{Clock, Disk, state_file};
 use tidemark_map::NodeAction;
-use tidemark_seals::{ExportedFact, Extent, Fact, SealOrder, StandingOrder};
+use tidemark_seals::{Extent, Fact, SealOrder, StandingOrder};
 use tidemark_sim::{Client, Cluster, Secret, Shape, filings, within};
 use tidemark_wire::{
     Address,
@@ -240,17 +240,20 @@ async fn a_handover_brings_back_doubts_with_their_texts_and_settlements() {
     };
     let story = Story::of_kept_and_lost(
         async |client| {
-            let filter = Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Text("sealed".into())]))]);
-let rule = StandingOrder::foreign(SealOrder::new(filter.into(), Extent::Forever, Timestamp(0), 7));
-let import = json!({"seals": [], "past_seals": [ExportedFact::new(Fact::Standing(rule), Some(1)).to_string()]});
-let import = serde_json::from_value(import).unwrap();
-client.call(|gateway| async move { gateway.import_seals(import).await }).await.unwrap();
-while client.call(async |gateway| gateway.finish_sweeps().await).await.unwrap().unswept > 0 {}
+            let filter =
+                Filter(vec![("docket".into(), Condition::AnyOf(vec![Scalar::Text("sealed".into())]))]);
+            let rule =
+                StandingOrder::foreign(SealOrder::new(filter.into(), Extent::Forever, Timestamp(0), 7));
+            let import = json!({"seals": [], "past_seals": [Fact::Standing(rule).to_string()]});
+            let import = serde_json::from_value(import).unwrap();
+            client.call(|gateway| async move { gateway.import_seals(import).await }).await.unwrap();
+            while client.call(async |gateway| gateway.finish_sweeps().await).await.unwrap().unswept > 0 {}
         },
         async |client| {
             put_text(client, 1001, "found public", "sealed").await;
             let looks = vec![list(client).await.remove(0).look];
-            let request = tidemark_api::SettleRequest { finding: tidemark_api::Finding::Public, whole: false, looks };
+            let request =
+                tidemark_api::SettleRequest { finding: tidemark_api::Finding::Public, whole: false, looks };
             client.call(|gateway| async move { gateway.settle(request).await }).await.unwrap();
             put_text(client, 1002, "in doubt", "sealed").await;
         },

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealPage, SealQuery};
 use tidemark_core::{Commits, Index};
-use tidemark_seals::{ExportedFact, Fact, OrderId};
+use tidemark_seals::{Fact, OrderId};
 use tidemark_wire::{seals::Position, shard::Inventory};
 use tokio::time::Instant;
 
@@ -47,7 +47,6 @@ const INDEXES: [Index; 3] = [Index::Dense, Index::Token, Index::Keyword];
 
 /// A page that is being filled.
 struct Page {
-    cluster: u128,
     seals: Vec<Seal>,
     facts: Vec<String>,
     fact_bytes: usize,
@@ -57,7 +56,7 @@ impl Page {
     /// Returns whether the page is then full.
     fn add(&mut self, facts: impl IntoIterator<Item = Fact>) -> bool {
         for fact in facts {
-            let word = ExportedFact::new(fact, Some(self.cluster)).to_string();
+            let word = fact.to_string();
             self.fact_bytes += word.len();
             self.facts.push(word);
         }
@@ -72,8 +71,7 @@ impl Gateway {
         let cursors = Cursors::new(services.cluster, &"seals");
         let place =
             query.cursor.map_or(Ok(Place::Standing { after: None }), |cursor| cursors.read(&cursor))?;
-        let mut page =
-            Page { cluster: services.cluster, seals: Vec::new(), facts: Vec::new(), fact_bytes: 0 };
+        let mut page = Page { seals: Vec::new(), facts: Vec::new(), fact_bytes: 0 };
         check_whole(services).await?;
         let next = fill(services, place, &mut page).await?;
         check_whole(services).await?;

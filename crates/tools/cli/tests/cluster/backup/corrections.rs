@@ -6,7 +6,7 @@ use tidemark_wire::map::Settings;
 use super::{Place, refusals::RESTORE, settled, two_clusters::restore};
 use crate::{
     analyst::Desk,
-    backup::deciding::{make_rule, release, settle},
+    deciding::{make_rule, release, settle},
     harness::*,
     seals::{in_docket, shown},
 };

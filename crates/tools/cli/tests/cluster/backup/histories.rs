@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 
-use super::{Place, deciding::settle, past_seals::seal_and_lift, refusals::RESTORE, two_clusters::restore};
-use crate::{analyst::Desk, harness::*, seals::in_docket};
+use super::{Place, past_seals::seal_and_lift, refusals::RESTORE, two_clusters::restore};
+use crate::{analyst::Desk, deciding::settle, harness::*, seals::in_docket};
 
 const BRIEF: Settings = Settings { partitions: 1, replicas: 1, retention_ms: 1000, ..SETTINGS };
 const DOCKETS: [&str; 4] = ["open", "ruled", "through", "lifted"];

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     analyst::{Desk, assert_says},
-    backup::deciding::{import_old_seal, lift, lift_old_seals, make_rule, release, settle, withheld},
+    deciding::{import_old_seal, lift, lift_old_seals, make_rule, release, settle, withheld},
     harness::*,
     seal_meanwhile::run_held_up,
     seals::{in_docket, shown},

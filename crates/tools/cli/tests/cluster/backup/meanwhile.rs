@@ -10,7 +10,7 @@ use tokio::process::Child;
 use super::{bucket::Bucket, corrections, replays::force_recovery, settled};
 use crate::{
     analyst::Desk,
-    backup::deciding::{import_old_seal, release, settle},
+    deciding::{import_old_seal, release, settle},
     harness::*,
     seals::{in_docket, shown},
 };

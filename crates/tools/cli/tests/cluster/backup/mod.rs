@@ -5,8 +5,6 @@ mod bucket;
 mod closed_output;
 mod cold_tombstones;
 mod corrections;
-#[path = "../deciding.rs"]
-pub mod deciding;
 mod histories;
 mod imports;
 mod meanwhile;

@@ -6,7 +6,7 @@ use tidemark_wire::map::Settings;
 use super::{Place, settled};
 use crate::{
     analyst::{Desk, assert_says},
-    backup::deciding::{release, settle},
+    deciding::{release, settle},
     harness::*,
     seal_meanwhile::run_held_up,
     seals::{in_docket, shown},

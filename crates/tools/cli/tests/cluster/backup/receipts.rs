@@ -1,7 +1,7 @@
 //! Nothing that was sealed comes out of a receipt, on its own cluster or a restored one.
 
 use serde_json::{Value, json};
-use tidemark_seals::{ExportedFact, Fact};
+use tidemark_seals::Fact;
 use tidemark_wire::map::Settings;
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
     settled,
     two_clusters::{SMALL, restore},
 };
-use crate::{analyst::Desk, backup::deciding::release, harness::*, seals::in_docket};
+use crate::{analyst::Desk, deciding::release, harness::*, seals::in_docket};
 
 async fn cite(cluster: &Cluster, search: Value) -> Value {
     cluster.search(with(search, json!({"receipt": true, "session": settled(cluster).await}))).await
@@ -104,7 +104,7 @@ async fn an_audited_seal_has_the_commit_that_clients_see_and_binds_no_later_rece
     target.post("/v1/receipts/withhold", json!({"filter": {"docket": "a"}, "through": 1})).await.unwrap();
     let log = crate::seals::audit_log(&target);
     let text = log.split_once(" part 1/1 ").unwrap().1.split_whitespace().next().unwrap();
-    let fact = text.parse::<ExportedFact>().unwrap().fact;
+    let fact = text.parse::<Fact>().unwrap();
     assert!(matches!(&fact, Fact::Ended(order) if order.binds_before.0 > before), "{fact:?}");
 
     source.post("/v1/seals", json!({"seals": [], "past_seals": [text]})).await.unwrap();

@@ -6,7 +6,7 @@ use tidemark_wire::map::Settings;
 use super::{Place, age::send_watermark};
 use crate::{
     analyst::{Desk, assert_says},
-    backup::deciding::release,
+    deciding::release,
     harness::*,
     seals::{deleted_revision, in_docket, shown},
 };

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     analyst::{Desk, assert_says},
-    backup::deciding::release,
+    deciding::release,
     harness::*,
     seals::{in_docket, shown},
 };

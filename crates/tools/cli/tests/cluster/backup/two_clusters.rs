@@ -7,7 +7,7 @@ use tidemark_wire::map::Settings;
 use super::{Place, age::send_watermark, past_seals::move_out, replays::force_recovery};
 use crate::{
     analyst::Desk,
-    backup::deciding::{lift, make_rule, release, withheld},
+    deciding::{lift, make_rule, release, withheld},
     harness::*,
     seals::{in_docket, shown},
 };

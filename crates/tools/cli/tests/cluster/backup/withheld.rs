@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     analyst::Desk,
-    backup::deciding::{lift, make_rule, release, settle, withheld},
+    deciding::{lift, make_rule, release, settle, withheld},
     harness::*,
     seals::{audit_log, deleted_revision, in_docket, shown},
 };

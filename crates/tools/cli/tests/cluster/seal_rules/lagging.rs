@@ -1,7 +1,7 @@
 //! While the keyword index lags, the audit log and the command still say truly what was withheld.
 
 use serde_json::json;
-use tidemark_seals::{End, EndedOrder, ExportedFact, Fact};
+use tidemark_seals::{End, EndedOrder, Fact};
 use tidemark_wire::map::Role;
 
 use super::SMALL;
@@ -49,7 +49,7 @@ async fn a_call_to_withhold_does_not_wait_for_the_index() {
             eventually("the next page", async || cluster.client.export_seals(Some(&cursor)).await.ok()).await;
         ends.append(&mut page.past_seals);
     }
-    let mut ends = ends.iter().map(|word| word.parse::<ExportedFact>().unwrap().fact);
+    let mut ends = ends.iter().map(|word| word.parse::<Fact>().unwrap());
     assert!(ends.any(|fact| matches!(fact, Fact::Ended(EndedOrder { end: End::Lifted(_), .. }))));
 }
 
