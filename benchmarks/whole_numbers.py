@@ -32,10 +32,10 @@ COMMIT = "7dd89911b5f10a9367af293efb5fadddabcf2d8e"
 PARTS = 6
 QUERIES_OF_A_KIND = 150
 DASH = "[-\u2013\u2014\x96\x97]"
-# Spaces, with any page mark among them.
-SPACE = r"\s*(?:\*\d+\s*)?"
+# Spaces, with any page mark among them, and no blank line.
+SPACE = r"[ \r]*\n? *(?:\*\d+ *)?"
 # No number goes on to the left of this place, or to the right.
-BEGINS = rf"(?<![\w])(?<!\d[.,/:])(?<!\w{DASH})"
+BEGINS = rf"(?<![\w)])(?<!\d[,/:])(?<!\w\.)(?<![\w)]{DASH})(?<![\w)]{DASH}\n)"
 ENDS = r"(?!\w|[.,/]\d)"
 LABEL = r"\(\w{1,4} ?\)"
 
@@ -52,27 +52,28 @@ class Question:
 
 def subsection(number: str, *labels: str) -> Question:
     parts = [rf"{SPACE}\({label} ?\)" for label in labels]
+    any_parts = [rf"\s*(?:\*\d+\s*)?[(\[]{label} ?[)\]]" for label in labels]
     # An earlier member of a list, with any parts of its own: the `(1) and` of `8(a)(1) and (3)`.
     earlier = rf"(?:(?:{SPACE}{LABEL})+(?:\W{{0,3}}(?:and|or|through|to)\b|,|{DASH}|\s&))*"
-    listed = "".join(earlier + part for part in parts)
+    listed = "".join(earlier + part for part in any_parts)
     query = f"§ {number}" + "".join(f"({label})" for label in labels)
-    # A statute begins `SEC. 10. (a) The`, and a range may end in `-10(a)`.
+    # A statute begins `SEC. 10. (a) The`, and a range may end in `-10(a)`. Some write brackets.
     alike = rf"{BEGINS}{number}\.?{listed}|§§\s*\d+(?:{SPACE}{LABEL})*{DASH}{number}{listed}"
     return Question(query, number, BEGINS + number + "".join(parts), alike)
 
 
 def money(amount: str) -> Question:
     number = re.escape(amount)
-    same = rf"{re.escape(amount.removesuffix('.00'))}(?:\.00)?{ENDS}"
+    same = rf"{number}(?:\.00)?{ENDS}"
     alike = rf"\$\s*{same}|{BEGINS}{same}\s(?:\w+llion\s)?dollar"
-    return Question(f'"${amount}"', amount.removesuffix(".00"), rf"\$ ?{number}{ENDS}", alike)
+    return Question(f'"${amount}"', amount, rf"\$ ?{number}{ENDS}", alike)
 
 
 def number(digits: str) -> Question:
     starts = r"(?<!\w)(?<!\d[.,])"
-    whole = re.escape(digits.removesuffix(".00"))
-    exact = rf"{BEGINS}{re.escape(digits)}{ENDS}(?!{DASH}\w)"
-    return Question(f'"{digits}"', digits.removesuffix(".00"), exact, rf"{starts}{whole}(?:\.00)?{ENDS}")
+    whole = re.escape(digits)
+    exact = rf"{BEGINS}{whole}{ENDS}(?!{DASH}\w)"
+    return Question(f'"{digits}"', digits, exact, rf"{starts}{whole}(?:\.00)?{ENDS}")
 
 
 def percentage(digits: str) -> Question:

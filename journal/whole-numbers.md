@@ -32,7 +32,8 @@ Marks are stored as they were, as the positions of reserved words. Nearly all fo
 | --- | --- |
 | `"$1,000"` needs a `$` or `dollars` | Otherwise `"$5"` finds nearly every opinion |
 | It finds `$1,000.00`, whose `00` is an aside | It is the same sum, and 0.5.0 found it |
-| It does not find `$1000` | That would be a new spelling, with a word that scores |
+| `"1.00"` needs its `00` | It was optional at first, and then found every `1`: 69% of the hits for numbers lacked the form |
+| `"$1,000"` does not find `$1000` | That would be a new spelling, with a word that scores |
 | A bare `500` among plain words stays a word | The contract says that any one word is enough, and a year would give every such query a condition |
 | A reporter's citation demands nothing | `410 U.S. 113,120` lacks only a space, and these are the commonest citations |
 | `§ 2000e` does not find `§ 2000e-2`, but `Rule 14` finds `Rule 14.1` | The first two are different sections. A rule's point is a part in some courts and another rule in others |

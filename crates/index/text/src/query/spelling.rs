@@ -221,9 +221,10 @@ fn range_spellings(words: &[Written<'_>]) -> Option<Variants> {
         word.gap.chars().count() == 1 && word.is_attached() && !"(,;/".contains(word.gap)
     };
     let is_number = words[1..].iter().all(is_part) && words.iter().all(|word| word.starts_with_digit());
+    let later = words[1..].iter().flat_map(|word| [word.gap, &word.text]);
     is_number.then(|| Variants {
         length: words.len(),
-        spellings: blocks_with(&joined(words)),
+        spellings: blocks_with(&String::from_iter([&words[0].text[..]].into_iter().chain(later))),
         ..Variants::default()
     })
 }
@@ -535,9 +536,6 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
         } else if let Some(length) = builder.push_two_readings(words, at) {
             at += length;
             continue;
-        } else if at > 0 && whole::is_no_cents(word) {
-            builder.slots.last_mut().expect("a number came before").not_before = Some(Mark::Continues);
-            Variants::of(1, &[""])
         } else if at > 0 && word.is_one_of(NOTES) && cited.as_ref().is_some_and(|it| it.start < at) {
             Variants::of(1, NOTES)
         } else if word.marks.has(Mark::Aside) && word.gap.ends_with(" *") && at > 0 && at + 1 < words.len() {

@@ -15,11 +15,6 @@ fn is_whole_number(word: &Written<'_>) -> bool {
     word.is_number() || (word.starts_with_digit() && is_in_section)
 }
 
-/// Whether the word is the `00` of `$5.00`, which a text may leave out.
-pub(super) fn is_no_cents(word: &Written<'_>) -> bool {
-    word.marks.has(Mark::Decimal) && word.marks.has(Mark::Aside) && !word.root
-}
-
 /// What the text's word must be like that stands for `words[at]`.
 pub(super) fn demand(query: &str, words: &[Written<'_>], at: usize) -> Demand {
     let word = &words[at];
@@ -28,11 +23,13 @@ pub(super) fn demand(query: &str, words: &[Written<'_>], at: usize) -> Demand {
         at > 0 && (words[at - 1].starts_with_digit() || words[at - 1].marks.has(Mark::Enclosed));
     // `"paragraph (1)"` finds `paragraph 1`, but `"subsection (a)"` must not find the article.
     let is_subsection = follows_number || (at > 0 && is_label(word.raw) && !word.starts_with_digit());
+    // The `[2]` of `20[2]` may call a footnote, which only the rest of a text shows.
+    let may_be_call = word.is_number() && word.gap.ends_with('[');
     let demanded = [
         (Mark::Thousands, at > 0),
-        (Mark::Decimal, !is_no_cents(word) && (at > 0 || word.gap.ends_with('.'))),
+        (Mark::Decimal, at > 0 || word.gap.ends_with('.')),
         (Mark::Dashed, at > 0 && own(Mark::Continues)),
-        (Mark::Enclosed, is_subsection),
+        (Mark::Enclosed, is_subsection && !may_be_call),
         (Mark::Money, word.gap.contains('$')),
         (Mark::Percent, percent_end(query, word.place.end).is_some()),
     ];

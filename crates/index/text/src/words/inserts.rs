@@ -55,7 +55,6 @@ fn is_inside(inside: &str, opening: u8) -> bool {
         let are_calls = inside.split(',').all(|it| matches!(it.trim().parse(), Ok(1..1000)));
         let is_page = inside.contains(", ") && (inside.contains(" U.S. ") || inside.contains(" U. S. "));
         return match opening {
-            b'(' => false,
             // A plain `[6]` is read with the page marks.
             b'[' if are_calls => inside.contains(','),
             _ => {
@@ -74,15 +73,17 @@ fn is_inside(inside: &str, opening: u8) -> bool {
 
 /// The end of the mark whose bracket is at `open`, if one begins there.
 pub(super) fn bracketed_end(text: &str, open: usize) -> Option<usize> {
-    let opening = *text.as_bytes().get(open)?;
-    let closing = match opening {
-        b'[' => ']',
-        b'{' => '}',
-        b'<' => '>',
-        b'(' => ')',
-        b'\\' => '\\',
+    let closing = match text.as_bytes()[open..] {
+        // Most brackets hold one letter, or a short number that is read with the page marks.
+        [b'[', _, b']', ..] | [b'[', b'0'..=b'9', _, b']', ..] => return None,
+        [b'[', ..] => ']',
+        [b'{', ..] => '}',
+        [b'<', ..] => '>',
+        [b'(', b'F' | b'f', ..] => ')',
+        [b'\\', ..] => '\\',
         _ => return None,
     };
+    let opening = text.as_bytes()[open];
     let nearby = &text[open..text.floor_char_boundary(open + MAX_BYTES)];
     let brackets = 1 + usize::from(nearby.starts_with("[["));
     let (inside, after) = nearby[brackets..].split_once(closing)?;

@@ -35,6 +35,9 @@ pub(super) struct Joints {
     pub range_dash: usize,
     /// The end of the last word in parentheses.
     enclosed_end: usize,
+    /// The last run of asides, and whether it follows a number and a stop, as the header does in `Pp. 6-10. Syllabus (b)`.
+    asides: Range<usize>,
+    are_asides_apart: bool,
     /// The number of the last footnote that was called in brackets.
     last_call: Option<u16>,
     /// A dash and a letter follow the last word, as in `384-b`, so the next word has marks however ordinary it looks.
@@ -49,6 +52,19 @@ fn is_digits(word: &str) -> bool {
 fn is_lone_letter(text: &str) -> bool {
     let text = text.as_bytes();
     text.first().is_some_and(u8::is_ascii_alphabetic) && !text.get(1).is_some_and(u8::is_ascii_alphanumeric)
+}
+
+/// Whether the signs around the word plainly join it to nothing, as with most volumes, pages and years.
+#[inline]
+fn stands_alone(text: &[u8], word: &Range<usize>) -> bool {
+    match (&text[..word.start], &text[word.end..]) {
+        (
+            [.., b'a'..=b'z' | b',' | b';', b' '],
+            [b',' | b';' | b'.', b' ', ..] | [b' ', b'E'..=b'O' | b'Q'..=b'Z', ..],
+        ) => true,
+        ([.., b' ', b'('], [b')', ..]) => word.len() == 4 && text[word.start].is_ascii_digit(),
+        _ => false,
+    }
 }
 
 /// Whether the word may name a subsection: `b`, `12`, `aa` or `viii`.
@@ -115,6 +131,12 @@ impl Joints {
     pub fn marks(&mut self, text: &str, previous: &Range<usize>, word: &Range<usize>, marks: Marks) -> Marks {
         let bytes = text.as_bytes();
         let was_awaited = std::mem::take(&mut self.awaits_letter);
+        if marks.has(Mark::Aside) {
+            self.note_aside(text, previous, word);
+        }
+        if !marks.has(Mark::MaybeSection) && stands_alone(bytes, word) {
+            return marks;
+        }
         let may_be_joined = was_awaited
             || bytes[word.start].is_ascii_digit()
             || matches!(bytes[..word.start], [.., b'(' | b'['] | [.., b'(', b' ']);
@@ -122,6 +144,18 @@ impl Joints {
             Some(gap) if may_be_joined => self.read(text, previous, gap, word, marks),
             _ => marks,
         }
+    }
+
+    /// Notes whether punctuation parts the aside, and any before it, from a number of the text.
+    fn note_aside(&mut self, text: &str, previous: &Range<usize>, word: &Range<usize>) {
+        let follows_stop = !previous.is_empty()
+            && text.as_bytes()[previous.start].is_ascii_digit()
+            && self.section.end != previous.end
+            && text[previous.end..].starts_with(['.', ',', ';']);
+        if self.asides.end != previous.end || previous.is_empty() {
+            (self.asides.start, self.are_asides_apart) = (word.start, follows_stop);
+        }
+        self.asides.end = word.end;
     }
 
     fn read(
@@ -156,7 +190,8 @@ impl Joints {
         if is_number {
             own = own | of_amount(text, previous, gap, word, own);
         }
-        if (marks | own).has(Mark::Aside) {
+        // A footnote's number continues nothing, but a header has numbers of its own.
+        if marks.has(Mark::Aside) && self.asides.start == word.start {
             own = own.without(Mark::Continues);
         }
         let goes_on = own.has(Mark::Continues);
@@ -192,13 +227,13 @@ impl Joints {
                 if is_group { signed(Mark::Thousands, !marks.has(Mark::LaterSection)) } else { Marks::NONE }
             }
             "." if is_tight => {
-                let is_whole_amount = written == "00"
-                    && !in_section
-                    && !matches!(text.as_bytes()[word.end..], [b'.', b'0'..=b'9', ..]);
+                let adds_nothing =
+                    written == "00" && !matches!(text.as_bytes()[word.end..], [b'.', b'0'..=b'9', ..]);
                 // No section of the United States Code has a point.
                 let is_call = may_be_call(text, previous, word)
                     || (in_section && follows_federal_code(text, self.section.start));
-                signed(Mark::Decimal, !is_call) | Marks::when(is_whole_amount, Mark::Aside)
+                signed(Mark::Decimal, !is_call && !adds_nothing)
+                    | Marks::when(adds_nothing && !in_section, Mark::Aside)
             }
             "." => Marks::when(in_section && is_wrapped, Mark::Decimal),
             "/" => Marks::when(is_tight && !in_section && is_fraction(text, previous, word), Mark::Continues),
@@ -206,13 +241,15 @@ impl Joints {
             _ if sign.trim_start().strip_prefix(DASHES) == Some("") => {
                 let is_range = previous.end == self.range_dash || marks.has(Mark::LaterSection);
                 // A range of pages has no subsection, as `Rule 10b-5(a)` does.
-                let is_part =
-                    if in_section { is_tight || is_wrapped } else { text[word.end..].starts_with('(') };
+                let has_subsection =
+                    matches!(text.as_bytes()[word.end..], [b'(', ..] | [b' ', b'(', _, b')', ..]);
+                let is_part = if in_section { is_tight || is_wrapped } else { has_subsection };
                 signed(Mark::Dashed, is_part && !is_range && !sign.starts_with(' '))
             }
             // `§ 1.401(a)-1` is one section, but `§§ 8(a)-10` is a range.
             _ if in_section && sign.strip_prefix(')').and_then(|it| it.strip_prefix(DASHES)) == Some("") => {
-                Marks::when(text[self.section.clone()].contains('.'), Mark::Continues)
+                let mut number = text[self.section.clone()].bytes().take(MAX_NUMBER_BYTES);
+                Marks::when(number.any(|byte| byte == b'.'), Mark::Continues)
             }
             _ => Marks::NONE,
         }
@@ -269,7 +306,7 @@ impl Joints {
                 "]" => !in_section && !is_page_mark(),
                 _ => !marks.has(Mark::LaterSubsection),
             };
-        is_closed && !is_apart
+        is_closed && !is_apart && !(self.are_asides_apart && self.asides.end == previous.end)
     }
 }
 
@@ -282,7 +319,8 @@ fn of_amount(text: &str, previous: &Range<usize>, gap: &str, word: &Range<usize>
     let signs = gap.strip_suffix('.').unwrap_or(gap);
     let is_money = signs.trim_end().ends_with('$')
         || &text[previous.clone()] == "USD"
-        || is_before_dollars(text, word.start);
+        // Old deeds write cents as `76/100 dollars`.
+        || (!own.has(Mark::Continues) && is_before_dollars(text, word.start));
     let begins_with_point = signs.len() < gap.len()
         && (signs.ends_with(['$', '(', ' ', '\n']) || (signs.is_empty() && previous.is_empty()));
     // People write `.38 caliber` with its point or without, but `$.50` is not `$50`.

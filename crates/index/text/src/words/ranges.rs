@@ -41,9 +41,9 @@ pub(crate) fn is_implied(word: &str) -> bool {
     word.starts_with(SIGN)
 }
 
-/// In lower case, with a dot between its parts.
+/// In lower case, with a dot or a hyphen between its parts. `§ 7-7` is not among `§§ 7.1-7.9`.
 fn plain(number: &str) -> String {
-    number.to_ascii_lowercase().replace(|sign: char| !sign.is_ascii_alphanumeric(), ".")
+    number.to_ascii_lowercase().replace(|sign: char| !sign.is_ascii_alphanumeric() && sign != '.', "-")
 }
 
 /// A section's number, split where a range counts: before the `11` of `1604.11`, or the `d` of `270d`.
@@ -60,7 +60,7 @@ fn counted(number: &str) -> Option<Counted> {
         let stem = format!("{}#", &number[..number.len() - 1]);
         return Some(Counted { stem, count: u32::from(letter - b'a' + 1), width: 0 });
     }
-    let (stem, count) = number.split_at(number.rfind('.').map_or(0, |dot| dot + 1));
+    let (stem, count) = number.split_at(number.rfind(['.', '-']).map_or(0, |dot| dot + 1));
     let width = if count.len() > 1 && count.starts_with('0') { count.len() } else { 0 };
     Some(Counted { stem: stem.to_owned(), count: count.parse().ok().filter(|_| count.len() <= 6)?, width })
 }
@@ -153,7 +153,7 @@ impl Sections {
         let from = |low: &str, high: &str| {
             let Counted { stem, count: last, width } = counted(high)?;
             // As in `2000e to 2000e-17` and `717-717w`.
-            let is_parent = stem.strip_suffix(['.', '#']) == Some(&plain(low));
+            let is_parent = stem.strip_suffix(['.', '-', '#']) == Some(&plain(low));
             let (first, width) = match is_parent {
                 true => (0, width),
                 false => counted(low).filter(|low| low.stem == stem).map(|low| (low.count, low.width))?,
