@@ -6,7 +6,7 @@
 
 It loads an eighth of the records as bare text into an empty cluster. The rules were tuned on eighth 1, so
 report on another. The truth comes from what that text lacks: the HTML's paragraphs, raised footnote calls,
-page elements and heading, or a slip opinion's page breaks. It shares no code with the product.
+page elements and heading, or a slip opinion's running heads. It shares no code with the product.
 
 It fails if 2% of the passages with a part or a reporter have a wrong one, or if under 70% of those from
 dissents are marked. A part that the markup does not confirm counts as wrong.
@@ -63,7 +63,7 @@ def part_named(heading: str) -> str | None:
 def heading_in(paragraph: str) -> str | None:
     """The paragraph's first sentence, if an opinion begins there."""
     paragraph = " ".join(re.sub(r"\*\d+|\[[\d*†]+\]", "", paragraph).split())
-    first = re.split(r"(?<=[a-z]{4}|IAM|URT)[.:](?: |$)", paragraph)[0]
+    first = re.split(r"(?<=[a-z]{4}|RIAM|OURT)[.:](?: |$)", paragraph)[0]
     if re.fullmatch(r"(?i)per curiam|(opinion of|by) the court|dissenting|concurring", first):
         return first
     if len(first) > 400 or not JUDGE.match(first) or SPEAKS_OF_ANOTHER.search(first):
@@ -106,14 +106,15 @@ def read_html(opinion: Opinion, markup: str) -> None:
 
 
 def read_slip(opinion: Opinion, text: str) -> None:
-    """The second line of each page says whose opinion it has."""
-    for page in text.split("\f"):
-        lines = [line.strip() for line in page.splitlines() if line.strip()]
-        said = [
-            line for line in lines[:4] if re.search(r"(?i)J\.,? (diss|concur)|^opinion of|^per curiam", line)
-        ]
-        opinion.parts.append((len(opinion.text), part_named(said[0]) if said else None))
-        opinion.text += page + "\f"
+    """The line under each page's running head says whose opinion the page has."""
+    opinion.text = text
+    for head in re.finditer(
+        r"(?m)^(?: +Cite as: .*\d|\d+ {3,}\S.* v\..*|\d+ {3,}[A-Z].*[A-Z.])\s*\n\s*\n(?=((?:.*\n){1,4}))",
+        text,
+    ):
+        said = re.search(r"(?m)^ {8,}(.*J\.,? (diss|concur).*|Opinion of.*|Per Curiam|Syllabus) *$", head[1])
+        if said:
+            opinion.parts.append((head.start(), part_named(said[1])))
 
 
 def opinions(git_dir: str, eighth: int) -> Iterator[Opinion]:
@@ -182,7 +183,9 @@ def main() -> None:
     parser.add_argument("git_dir")
     parser.add_argument("--eighth", type=int, choices=range(8), required=True)
     parser.add_argument("--url", default="http://127.0.0.1:7400")
-    parser.add_argument("--show", help="print the passages that count toward this line of the report")
+    parser.add_argument(
+        "--show", help="print the passages that count toward a line of the report with this pattern"
+    )
     args = parser.parse_args()
 
     by_id = {opinion.id: opinion for opinion in opinions(args.git_dir, args.eighth)}
@@ -202,10 +205,12 @@ def main() -> None:
         counts.update(verdicts)
         seen.add(id)
         paged.update([id] if "with a page" in verdicts else [])
-        if args.show in verdicts:
-            print(id, json.dumps(passage))
+        if args.show and (shown := [it for it in verdicts if re.search(args.show, it)]):
+            print(id, shown, json.dumps(passage))
     counts.update({"opinions": len(seen), "opinions with page marks": len(marked & seen)})
     counts["opinions with page marks and no page"] = len(marked & seen - paged)
+    if args.show and re.search(args.show, "opinions with page marks and no page"):
+        print(*sorted(marked & seen - paged))
     for name, count in sorted(counts.items()):
         print(f"{count:>9,} {name}")
 

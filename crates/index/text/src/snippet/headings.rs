@@ -201,7 +201,7 @@ fn judges(words: &[&str]) -> Option<usize> {
     let length = words.iter().position(|word| {
         is_joining |= is(word, &["whom"]);
         let is_verb = is(word, &["concurring", "dissenting", "delivered"]) || is(word, VOTES);
-        let joins = is_joining && is(word, &["concur", "concurs", "concurred"]);
+        let joins = is_joining && is(word, &["concur", "concurs", "concurred", "are", "is", "was", "were"]);
         !joins && (is_verb || !(is_name(word) || is(word, JOINING)))
     });
     let is_named = words[..title].iter().all(|word| is_name(word));
@@ -287,8 +287,9 @@ fn ends_an_opinion(words: &[&str], ends_line: bool) -> bool {
     let said = &words[length..];
     match said {
         [would, wish, ..] if is(would, &["would"]) => is(wish, WISHES),
-        [be, of, ..] if is(be, &["is", "are"]) && is(of, &["of"]) => true,
-        [verb, ..] => is(verb, VOTES) || is(verb, &["concurring", "dissenting"]) && said.len() < 4,
+        [be, next, ..] if is(be, &["is", "are"]) => is(next, &["of", "unable"]),
+        _ if words[..length].iter().any(|word| is(word, &["join", "joins", "agrees"])) && ends_line => true,
+        [verb, ..] => is(verb, VOTES) || (is(verb, &["concurring", "dissenting"]) && said.len() < 4),
         [] => false,
     }
 }
