@@ -124,11 +124,14 @@ def test_an_unknown_or_misnamed_citation_gets_a_warning(client, text, expected, 
     assert codes(client.search(text, **asked)) == []
 
 
-def test_a_misnamed_case_is_not_the_cited_one_and_lends_no_citation(client):
-    page = client.search("Smith v. Jones, 384 U.S. 436", ranking="legal")
-    reasons = {hit.id: hit.reason for hit in page.hits if hit.reason}
+@pytest.mark.parametrize("name", ["Smith v. Jones", "Miranda v. Jones"])
+def test_a_misnamed_case_is_not_the_cited_one_and_lends_no_citation(client, name):
+    asked = {"text": f"{name}, 384 U.S. 436", "ranking": "legal"}
+    reasons = {hit.id: hit.reason for hit in client.search(**asked).hits if hit.reason}
     assert reasons == {"miranda": "name_differs", "cites": "has_citation"}
-    assert ids([client.search("Smith v. Jones, 384 U.S. 436", ranking="legal", total=True)]) == ["cites"]
+    assert (
+        ids([client.search(**asked, total=True)]) == ids([client.search(**asked, since="0.0.0")]) == ["cites"]
+    )
 
 
 def test_a_case_that_fails_the_filter_is_not_unknown(client):

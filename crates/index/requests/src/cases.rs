@@ -44,7 +44,7 @@ pub struct Case {
     pub year: Option<i16>,
     /// The first values of its field for citations.
     pub citations: Vec<String>,
-    /// The same for its titles, if it was sought by citation.
+    /// The same for its titles.
     pub titles: Vec<String>,
 }
 

@@ -257,9 +257,7 @@ impl<'a> Search<'a> {
                 continue;
             }
             case.citations = first_values(citations);
-            if self.request.citations.is_some() {
-                case.titles = first_values(titles);
-            }
+            case.titles = first_values(titles);
             case.year = year_of(&dates);
             match is_eligible {
                 true => self.reply.cases.push(case),

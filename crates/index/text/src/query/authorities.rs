@@ -87,8 +87,9 @@ impl Authorities {
         let is_grouping = |token: &Token| matches!(token, Token::Open | Token::Close);
         let start = |citation: &str| citation.as_ptr().addr() - text.as_ptr().addr();
         let places = written.iter().take(MOST_LOOKED_UP).map(|it| start(it)..start(it) + it.len());
+        let places = Vec::from_iter(places);
         Self {
-            references: Mentions::of(text, &Vec::from_iter(places)).references,
+            references: if places.is_empty() { Vec::new() } else { Mentions::of(text, &places).references },
             name: name_beside(text, &written),
             cited: Query::of_citations(&written),
             citing,

@@ -6,7 +6,7 @@
 use crate::{Query, citations_in};
 
 /// Old reports begin with long arguments of counsel, which texts often leave out.
-const MOST_PAGES_BEFORE_FIRST_MARK: u32 = 100;
+const MOST_PAGES_BEFORE_FIRST_MARK: u32 = 200;
 /// A syllabus is no longer. Further on, only the caption can show that a mark is not another reporter's.
 const MOST_PAGES_WITHOUT_CAPTION: u32 = 30;
 /// An opinion's own citation stands within its first bytes.

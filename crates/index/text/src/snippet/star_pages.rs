@@ -39,10 +39,12 @@ struct Page<'a> {
 impl<'a> Pages<'a> {
     /// `citations` are the values of the filing's field for those.
     pub fn of(text: &'a str, citations: &[&'a str], notes: &Endnotes) -> Self {
-        let all = marks(text);
+        let mut all = marks(text);
+        let Some(first) = all.first() else { return Self::default() };
+        let reports = Reports::of(citations, &text[..first.at]);
+        vouch(&mut all, &reports);
         let own = own_marks(&all);
         let Some(first) = own.first() else { return Self::default() };
-        let reports = Reports::of(citations, &text[..first.at]);
         let lowest = own.iter().find(|mark| mark.look == Look::Own).unwrap_or(first).order.0;
         let reporter = reports.of_first_mark(lowest);
         let whole = own.windows(2).filter(|pair| pair[1].follows(&pair[0]));
@@ -247,6 +249,18 @@ fn look(before: &str, after: &str) -> Look {
             either
         }
         false => Look::Own,
+    }
+}
+
+/// A page may end after a name, where a cited one could stand too. The filing's citation shows that the first mark is its
+/// own, if that is of its first page or the next, or if it is a little later and the next page's mark follows.
+fn vouch(all: &mut [StarMark<'_>], reports: &Reports<'_>) {
+    let [first, rest @ ..] = all else { return };
+    let is_followed = rest.first().is_some_and(|next| next.follows(first));
+    if first.look == Look::Either
+        && (opens_report(first, reports) || (is_followed && reports.of_first_mark(first.order.0).is_some()))
+    {
+        first.look = Look::Own;
     }
 }
 

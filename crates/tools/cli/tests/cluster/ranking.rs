@@ -184,7 +184,8 @@ async fn the_named_case_comes_first_and_a_namesake_is_not_called_that() {
     // Only a filing's text can show that it is the case with this citation.
     assert_eq!(found("Miranda v. Arizona, 384 U.S. 436", json!({})).await.concat().find(' '), None);
     let counted = legal(&cluster, "Miranda v. Arizona", with(now.clone(), json!({"total": true}))).await;
-    assert_eq!(counted["total"], 16);
+    // The two with that title and the twelve that name it, but neither namesake.
+    assert_eq!(counted["total"], 14);
 }
 
 #[tokio::test]

@@ -46,5 +46,5 @@ async fn no_page_takes_more_than_a_few_rounds() {
         }
         assert!(request["cursor"].is_null());
     }
-    assert!(matches!(most_rounds, [1..=8, 1..=10, 1..=11, 1..=11, 1..=11]), "{most_rounds:?}");
+    assert!(matches!(most_rounds, [1..=8, 1..=11, 1..=11, 1..=11, 1..=11]), "{most_rounds:?}");
 }

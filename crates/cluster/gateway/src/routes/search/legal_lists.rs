@@ -16,7 +16,7 @@ use tidemark_api::ApiError;
 use tidemark_core::{Commits, DocKey, PerIndex, limits::MAX_CANDIDATES};
 use tidemark_wire::shard::{Case, Further, Gather, LookUp};
 
-use super::{citations::is_misnamed, legal::LegalAttempt};
+use super::legal::LegalAttempt;
 use crate::view::Failure;
 
 /// Each has up to 32 parallel citations, and takes a round of calls. The orders that share a page have a few hundred.
@@ -52,7 +52,8 @@ impl LegalAttempt<'_> {
             && let Some(call) = self.by_likeness(gather)
         {
             let call = LookUp { most: MAX_CANDIDATES as u32, since, ..call };
-            renewed.keys.extend(self.look_up(&call, &mut left_out).await?.iter().map(|case| case.key));
+            let alike = self.rightly_named(self.look_up(&call, &mut left_out).await?);
+            renewed.keys.extend(alike.iter().map(|case| case.key));
         }
         further.keys.extend(renewed.keys.iter().chain(left_out.values().flatten()));
         Ok((further, renewed))
@@ -72,7 +73,7 @@ impl LegalAttempt<'_> {
             if cases.len() == MAX_CANDIDATES {
                 return Err(too_many_cases());
             }
-            all.extend(cases.into_iter().filter(|case| !is_misnamed(&self.legal.references, case)));
+            all.extend(self.rightly_named(cases));
         }
         Ok(all)
     }
