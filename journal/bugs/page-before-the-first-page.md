@@ -10,6 +10,4 @@
 
 **Test.** `text_before_the_first_mark_has_only_the_page_that_the_caption_cites`.
 
-**Cost.** Without such a caption, text before the first mark has no page. `test_a_passage_before_the_first_page_mark_has_its_page` is expected to fail.
-
-**Still open.** That test's citation is in a field. Passages are made from the text alone, by shards that are not told which field has citations, so a fix needs a new protocol. None was built.
+**Cost.** Without such a caption, text before the first mark had no page, until [shards were told which field has citations](../parts-and-reporters.md).

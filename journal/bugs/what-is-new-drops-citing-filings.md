@@ -10,4 +10,4 @@
 
 **Test.** `test_what_is_new_for_a_name_has_the_filings_that_cite_it_otherwise`.
 
-**Cost.** [Unrelated filings are listed](what-is-new-lists-everything.md) again. A miss is worse.
+**Cost.** [Unrelated filings were listed](what-is-new-lists-everything.md) again, for one release. A miss is worse.

@@ -6,7 +6,7 @@
 
 **Cause.** Plain words match a filing that has any of them. A ranking buries such matches, and a list by date does not.
 
-**Still open.** Two fixes were tried and undone. [The second](what-is-new-drops-citing-filings.md) narrowed the query in the console.
+**Fixed** by [a fourth try](../names-that-mean-their-case.md). Two fixes were tried and undone. [The second](what-is-new-drops-citing-filings.md) narrowed the query in the console.
 
 **Tried.** A search with `since` took an option, `relevant`, which the console sent. For a name, a filing needed each party's rarest word within 8 words of a `v.` For other words, it needed a share of their weight in one passage.
 
@@ -33,4 +33,4 @@ It was undone since it [changed held answers](new-readings-change-holds.md). A p
 
 **Rejected.** Listing what now ranks among the first hits would miss nearly every new filing that cites a famous case.
 
-**Test.** `test_unrelated_filings_are_not_new` in `test_console_models.py`, which is expected to fail.
+**Test.** `test_unrelated_filings_are_not_new` in `test_console_models.py`.
