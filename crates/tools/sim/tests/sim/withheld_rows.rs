@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::{Value, from_value, json, to_value};
-use tidemark_api::{DoubtQuery, Erasure, ErasurePhase, HoldRequest, Op, SettleResponse};
+use tidemark_api::{DoubtQuery, Erasure, ErasurePhase, HoldRequest, Landing, Op, SettleResponse};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, Index, Revision};
 use tidemark_sim::{Client, Secret, Shape, block_on, filings, within};
@@ -67,7 +67,13 @@ async fn are_scored(client: &Client, [dense, token]: [Commit; 2]) -> bool {
 }
 
 async fn begin_erasure(client: &Client) {
-    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let session = Some(client.write(Index::Keyword, Vec::new().into()).await.unwrap().session);
+    let landing = Landing { session, land_within: Some(1000) };
+    let erase = |gateway: tidemark_gateway::Gateway| async move { gateway.erase().await };
+    client
+        .call(move |gateway| async move { gateway.within(Index::Keyword, landing, erase).await })
+        .await
+        .unwrap();
 }
 
 pub async fn until_erasure_is(client: &Client, phase: ErasurePhase) -> Erasure {
