@@ -15,6 +15,9 @@ whatever they hid must stay hidden. They had also spread far: a veil was judged 
 
 The price is that a correction which kept its veiled revision, and a filing that an admin had found public, are withheld until an admin decides again. Status counts them.
 
+A store of those releases left out of its files a veil that an earlier one included. A replica that replays the same records must not make a doubt of it, or a release that one replica had listed would not
+reach the other. So a veil makes none if an earlier one reached as far.
+
 A trace is known by 11 bits of its nonce, so one other note in 2,048 passes for one, and withholds its filing. 0.5.0 also compared it with the filing's tombstone. Doing that here would make the
 result depend on the order in which an import sends its facts, so the store errs towards withholding.
 

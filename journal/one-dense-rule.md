@@ -45,7 +45,7 @@ To see how far it strays, real stores with 300 token vectors for 12,000 document
 | One pass always | With no eligible rows to stop it, every search scores every row, just when a fleet of writers is down or has not begun |
 | A second survey and umpire, for the rows left out | A new protocol and a further round. The partitions would also have to agree that the index is nearly empty, and old holds' counts would change |
 
-So the code stays, and api.md now says that the count is as approximate as the candidates. The tests bound the difference, also for a hold across a split, and allow none for the keyword stage or `exact`.
+So the code stays, and api.md now says that the count is as approximate as the candidates. The tests bound the difference, also for a hold across a split, and allow none for the keyword stage or `exact`. A later release [ended the difference](left-out-across-a-split.md).
 
 ## Tuning
 

@@ -1,6 +1,6 @@
 # A seal that follows a correction takes that correction's vectors once they are replaced
 
-This bug is open.
+It ended with veils: a rule now [withholds whole revisions](../rules-withhold.md), and destroys nothing.
 
 **Found by** a model, once the simulated stories no longer excused every vector of a veiled revision.
 
@@ -12,4 +12,4 @@ From then on they are withheld. A seed of `--load stories` that meets this fails
 **Fix.** None. Before the seal there is no mark, so only the leaders' clocks order a vector against a text, and [they have shown a draft's vectors](past-vectors-and-clocks.md).
 But for those times, each index's log is the same as when a second draft's vectors come before the corrected text. Withholding is the safe side. A mark with every correction of any filing would tell the two apart, and was not built.
 
-**Test.** `veiled_vectors::vectors_that_came_between_a_corrections_text_and_the_seal_stay_public_once_replaced` is expected to fail.
+**Test.** `withheld_rows::no_view_has_a_drafts_vectors_whenever_they_and_the_rule_came` reads each of a correction's vectors at its own commit.

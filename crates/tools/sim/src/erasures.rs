@@ -20,7 +20,7 @@ use tidemark_gateway::keys::Key;
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Client, Cluster, Secret, filings, run::RECOVERY_PATIENCE, within};
+use crate::{Client, Cluster, Secret, filings, rules::lift, run::RECOVERY_PATIENCE, within};
 
 const FILINGS: u64 = 40;
 const SECRETS: [Secret; 3] = [Secret(1001), Secret(1002), Secret(1003)];
@@ -84,9 +84,10 @@ async fn erase(cluster: &Arc<Cluster>, random: &mut StdRng, faults: impl Future<
         let rule = rule.clone();
         let made =
             client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.map_err(failed)?;
-        made.rule.swept.then_some(()).context("the rule is not swept")
+        made.rule.swept.then_some(made.rule.id).context("the rule is not swept")
     };
-    within(RECOVERY_PATIENCE, make_rule).await?;
+    // Its filter has a secret in clear, which the erasure must take too. A lift releases nothing.
+    lift(&client, within(RECOVERY_PATIENCE, make_rule).await?).await.map_err(failed)?;
     settle(&client, RULED[0], Finding::Sealed).await?;
     for secret in SECRETS {
         let index = *Index::ALL.choose(random).expect("there is a choice");

@@ -34,31 +34,64 @@ impl<'a> Eligibility<'a> {
         Self { reader, needs, scarcity: reader.scarcity(reader.store.config.scarce_documents, needs) }
     }
 
-    /// Calls `search` for each pass of the stage that has these segments.
-    ///
-    /// `has_conditions` says that the stage tests documents by their keyword rows. One that has no such row is then
-    /// not even left out, because nobody can say that it would have passed.
+    /// Calls `search` for each pass of a stage that is exact, and has no conditions.
     pub fn each_pass<F: IndexFormat>(
         &self,
         segments: &'a [Arc<Segment<F>>],
-        has_conditions: bool,
         mut search: impl FnMut(&mut Pass<'a, F>) -> Result<(), Stopped>,
     ) -> Result<(), Stopped> {
-        let Self { reader, needs, .. } = *self;
-        let mut run = |kind, rows| {
-            let mut pass = Pass { reader, segments, needs, has_conditions, kind, rows, weeded: Vec::new() };
-            let outcome = search(&mut pass);
-            // What a search has weeded is of use to others even if it is stopped.
-            pass.leave_weeded_with_segments();
-            outcome
+        let Some(scarcity) = self.scarcity_for(F::INDEX) else {
+            return self.run(segments, false, Kind::All, None, search);
         };
-        if let Some(scarcity) = &self.scarcity
-            && let Some(rare) = scarcity.rare_rows(reader, segments)
-        {
-            run(Kind::Rare(scarcity.lacks_plenty), Some(rare))?;
-            return run(Kind::Plentiful(scarcity.lacks_plenty), None);
-        }
-        run(Kind::All, None)
+        let rare = scarcity.rare_rows(self.reader, segments, &[]);
+        self.run(segments, false, Kind::Rare(scarcity.lacks_plenty), Some(rare), &mut search)?;
+        self.plentiful_pass(segments, false, search)
+    }
+
+    /// If an index holds next to nothing, calls `search` for the many documents that can only be left out.
+    ///
+    /// `has_conditions` says that the stage tests documents by their keyword rows. One that has no such row is then
+    /// not even left out, because nobody can say that it would have passed.
+    pub fn plentiful_pass<F: IndexFormat>(
+        &self,
+        segments: &'a [Arc<Segment<F>>],
+        has_conditions: bool,
+        search: impl FnOnce(&mut Pass<'a, F>) -> Result<(), Stopped>,
+    ) -> Result<(), Stopped> {
+        let Some(scarcity) = self.scarcity_for(F::INDEX) else { return Ok(()) };
+        self.run(segments, has_conditions, Kind::Plentiful(scarcity.lacks_plenty), None, search)
+    }
+
+    /// Calls `search` for every document that can matter, given the best that [`Self::plentiful_pass`] has found.
+    pub fn whole_pass<F: IndexFormat>(
+        &self,
+        segments: &'a [Arc<Segment<F>>],
+        has_conditions: bool,
+        best_plentiful: &[Ordinal],
+        search: impl FnOnce(&mut Pass<'a, F>) -> Result<(), Stopped>,
+    ) -> Result<(), Stopped> {
+        let rows = self.scarcity_for(F::INDEX).map(|it| it.rare_rows(self.reader, segments, best_plentiful));
+        self.run(segments, has_conditions, Kind::All, rows, search)
+    }
+
+    fn scarcity_for(&self, index: Index) -> Option<&Scarcity> {
+        self.scarcity.as_ref().filter(|it| it.is_large[index])
+    }
+
+    fn run<F: IndexFormat>(
+        &self,
+        segments: &'a [Arc<Segment<F>>],
+        has_conditions: bool,
+        kind: Kind,
+        rows: Option<Vec<FixedBitSet>>,
+        search: impl FnOnce(&mut Pass<'a, F>) -> Result<(), Stopped>,
+    ) -> Result<(), Stopped> {
+        let Self { reader, needs, .. } = *self;
+        let mut pass = Pass { reader, segments, needs, has_conditions, kind, rows, weeded: Vec::new() };
+        let outcome = search(&mut pass);
+        // What a search has weeded is of use to others even if it is stopped.
+        pass.leave_weeded_with_segments();
+        outcome
     }
 }
 
@@ -150,7 +183,7 @@ impl<F: IndexFormat> Pass<'_, F> {
     /// An approximate search steers by these, so that a later seal takes hits away and never changes the others.
     pub fn counts(&self, ordinal: Ordinal) -> bool {
         let Verdict::Taken(taken) = self.judge_at(ordinal, &self.reader.as_pinned()) else { return false };
-        taken.is_eligible() || matches!(self.kind, Kind::Plentiful(_))
+        taken.is_eligible()
     }
 
     /// Whether a seal after the pinned commits has touched the document.

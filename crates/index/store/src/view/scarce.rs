@@ -6,8 +6,9 @@
 //! There are plenty of them, so the lists of those left out fill up, and give it a threshold. Throughout, an index lacks
 //! a document if its version does not meet the search's [`Needs`].
 //!
-//! The candidates are those of a single pass, but an approximate dense search may find other rows left out. So the
-//! choice rests on exact counts at the view, never on how rows happen to be stored.
+//! An approximate pass that stopped by the documents left out would miss other ones in each partitioning. So the dense stage takes
+//! the many first, by an exact scan, and then makes its usual pass over the best of them and the rare ones. Either way, the lists
+//! are those of a single pass.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -52,7 +53,7 @@ impl Kind {
 pub(super) struct Scarcity {
     pub lacks_plenty: PerIndex<bool>,
     /// The indexes whose stages take two passes.
-    is_large: PerIndex<bool>,
+    pub is_large: PerIndex<bool>,
     /// Includes every rare document.
     rare: Vec<Ordinal>,
 }
@@ -151,23 +152,21 @@ impl Reader<'_> {
 }
 
 impl Scarcity {
-    /// For each segment of a stage that takes two passes, the rows of the first.
+    /// For each segment, the rows of the rare documents and of these others.
     pub(super) fn rare_rows<F: IndexFormat>(
         &self,
         reader: &Reader<'_>,
         segments: &[Arc<Segment<F>>],
-    ) -> Option<Vec<FixedBitSet>> {
-        if !self.is_large[F::INDEX] {
-            return None;
-        }
+        others: &[Ordinal],
+    ) -> Vec<FixedBitSet> {
         let (table, at) = (&reader.documents.table, reader.view.at[F::INDEX]);
         let held = |&ordinal: &Ordinal| Some((ordinal, table.born_at(ordinal, F::INDEX, at)?));
-        let versions: Vec<_> = self.rare.iter().filter_map(held).collect();
+        let versions: Vec<_> = self.rare.iter().chain(others).filter_map(held).collect();
         let mut rows: Vec<_> =
             segments.iter().map(|segment| FixedBitSet::with_capacity(segment.rows() as usize)).collect();
         for location in segment::locate_all(segments, &versions).into_iter().flatten() {
             rows[location.segment].insert(location.row as usize);
         }
-        Some(rows)
+        rows
     }
 }

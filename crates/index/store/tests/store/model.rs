@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Revision, Settled,
-    Timestamp, View,
+    Cause, Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Revision,
+    Settled, Timestamp, View,
 };
 use tidemark_requests::{
     Content, Fetch, GetStandings, Inventory, List, ListDoubts, Missing, MissingDocument, Removal, StageList,
@@ -103,7 +103,12 @@ impl Model {
             let is_its_own = |key, nonce| (key, nonce) == (doubt.key, doubt.nonce);
             let is_known = self.states[index].last().unwrap().has_settled(&doubt)
                 || ops[..place].iter().any(|op| matches!(op, Op::Settle(it) if is_its_own(it.key, it.nonce)))
-                || state.doubts.iter().any(|it| is_its_own(it.key, it.nonce));
+                || state.doubts.iter().any(|it| is_its_own(it.key, it.nonce))
+                || state.doubts.iter().any(|it| {
+                    it.key == doubt.key
+                        && [it.cause, doubt.cause] == [Cause::Veil; 2]
+                        && it.through >= doubt.through
+                });
             let is_moot = state
                 .deleted
                 .iter()

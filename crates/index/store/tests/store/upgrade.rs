@@ -156,3 +156,14 @@ fn a_correction_is_missing_from_its_own_time_once_an_erasure_has_taken_its_draft
     history.feed(&store);
     assert_eq!(missing(&store, history.view(), Index::Dense, None), [(corrected, false)]);
 }
+
+/// A release names the doubts that one replica has listed, so all must have the same.
+#[test]
+fn a_veil_that_an_earlier_release_left_out_of_its_files_makes_no_doubt_in_a_replay() {
+    let (mut history, _, store) = loaded(3);
+    history.commit(Index::Keyword, [Op::Veil(veil(FILING, 2))]);
+    history.commit(Index::Keyword, [Op::Veil(veil(FILING, 1))]);
+    history.feed(&store);
+    let standing = store.standings(&GetStandings { view: history.view(), keys: vec![key(FILING)] });
+    assert_eq!(standing.unwrap()[0].doubts, [Doubt::of_veil(&veil(FILING, 2))]);
+}

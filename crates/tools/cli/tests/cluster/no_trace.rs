@@ -124,7 +124,11 @@ async fn sealed_filings_are_in_no_file_after_an_erasure_and_in_no_answer_whereve
     run(&cluster, &["seal", &by_command.id, "--forever"]).await.unwrap();
     let rule = format!("docket={}", by_rule.docket);
     run(&cluster, &["seal", "--where", &rule, "--forever", "--yes"]).await.unwrap();
-    assert!(by_rule.shown_by(&cluster, None).await.is_empty());
+    assert_eq!(
+        by_rule.shown_by(&cluster, None).await,
+        ["list"],
+        "a writer's list of past revisions has its id"
+    );
     run(&cluster, &["seals", "settle", &by_rule.id, "--sealed"]).await.unwrap();
     cluster.write("keyword", [by_keyword.delete(), late.delete()]).await;
     cluster.write("dense", [by_dense.delete()]).await;
