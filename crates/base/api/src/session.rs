@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 pub struct Session(pub Commits);
 
 impl Session {
-    /// The larger number for each index.
+    /// The larger number for each index. That hides a lost commit in the lower, so both must be known to be kept.
     pub fn merge(self, other: Self) -> Self {
         Self(self.0.merge(other.0))
     }

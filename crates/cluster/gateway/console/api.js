@@ -39,7 +39,8 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   }
   if (answer.error?.unknown_session) sessionStorage.removeItem("session");
   if (!response.ok) throw Object.assign(new Error(), answer.error);
-  if (answer.session) {
+  // Only a call that carried the session shows that the cluster has not lost its commits.
+  if (answer.session && body?.session) {
     const seen = answer.session.split(".");
     sessionStorage.setItem("session", session().split(".").map((own, at) => Math.max(own, seen[at])).join("."));
   }

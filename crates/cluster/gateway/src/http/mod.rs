@@ -13,6 +13,7 @@ mod routes;
 mod seals;
 mod server;
 mod service;
+mod sessions;
 mod slow_searches;
 mod unread;
 

@@ -28,6 +28,7 @@ use super::{
     access::Access,
     console, erasure, fields, lost_batches, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
+    sessions,
 };
 use crate::{error::not_found, gateway::Gateway, keys::Role, routes::reading::Caller};
 
@@ -55,6 +56,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .route("/v1/indexes/{index}/missing", get(missing))
         .route("/v1/indexes/{index}/waiver", post(waive).delete(lift_waiver))
         .route("/v1/indexes/{index}/writers/{*name}", delete(remove_writer))
+        .route("/v1/sessions/merge", post(sessions::merge_sessions))
         .route("/v1/holds", get(holds).post(place_hold))
         .route("/v1/holds/{id}", delete(release_hold))
         .route("/v1/open", post(open))
@@ -75,6 +77,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
+        sessions::merge_sessions,
         fields::field_roles, fields::change_field_roles,
         lost_batches::lost_batches, lost_batches::give_up_batches,
         seals::seal, seals::finish_sweeps,

@@ -113,11 +113,19 @@ impl Service {
 
     /// Checks the key, and only then keeps any of the body.
     pub async fn body(&self, request: Request, role: Role) -> Result<(Arc<Key>, Bytes), ApiError> {
-        let (budget, limit) = match role {
-            Role::Write(index) => (&self.write_bodies[index], MAX_BATCH_BYTES),
+        self.body_for(request, &[role]).await
+    }
+
+    pub async fn body_for_any_key(&self, request: Request) -> Result<(Arc<Key>, Bytes), ApiError> {
+        self.body_for(request, &[]).await
+    }
+
+    async fn body_for(&self, request: Request, roles: &[Role]) -> Result<(Arc<Key>, Bytes), ApiError> {
+        let (budget, limit) = match *roles {
+            [Role::Write(index)] => (&self.write_bodies[index], MAX_BATCH_BYTES),
             _ => (&self.other_bodies, MAX_QUERY_BYTES),
         };
-        match self.allow(&request, &[role]) {
+        match self.allow(&request, roles) {
             Ok(key) => Ok((key, budget.read(request, limit).await?)),
             Err(error) => Err(refuse(request, error).await),
         }

@@ -14,6 +14,7 @@ pub(crate) mod readiness;
 pub(crate) mod reading;
 mod seal_transfer;
 mod search;
+mod sessions;
 pub(crate) mod status;
 mod waivers;
 mod write;
