@@ -10,7 +10,7 @@ has its disk, forces a recovery, and forgets the drained shards, which the survi
 import time
 
 import nodes
-from commands import cli, say, tm, until, url
+from commands import cli, force_recovery, say, tm, until, url
 from known_lib import CONTROL, run
 
 
@@ -73,7 +73,7 @@ def main():
         node.start()
     time.sleep(3)
     cluster.join = cluster.logs[0].address
-    tm("admin", "force-recovery", "--accept-data-loss", "--join", cluster.join)
+    force_recovery(cluster.logs[0], *drained, *[away] * CONTROL)
     has_served = until(lambda: serves(cluster, drained), 100, 1)
     say({node.name: entry(cluster, node).get("state") for node in with_data})
     return not has_served

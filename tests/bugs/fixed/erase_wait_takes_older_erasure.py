@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import nodes
-from commands import forget, on, tm, until, url
+from commands import adopt, force_recovery, forget, on, until, url
 from known_lib import CONTROL, run
 from sealing_lib import files_with
 
@@ -33,13 +33,14 @@ def main():
             node.kill()
         survivor.start()
         time.sleep(5)
-        tm("admin", "force-recovery", "--accept-data-loss", "--join", survivor.address)
+        force_recovery(survivor, shard)
         for node in lost:
             forget(node, survivor.address)
             shutil.rmtree(node.data)
         shard.start()
         time.sleep(2)
         gateway.start()
+        adopt(survivor, shard, gateway)
         erase.wait(110)
     finally:
         erase.kill()

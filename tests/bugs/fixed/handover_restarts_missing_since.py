@@ -6,6 +6,7 @@ import shutil
 import time
 from datetime import datetime
 
+from commands import adopt, force_recovery
 from sealing_lib import wait_for
 from tools_lib import CONTROL, Cluster, main
 
@@ -25,12 +26,13 @@ def case():
         node.start()
     time.sleep(3)
     cluster.join = survivor.address
-    cluster.admin("admin", "force-recovery", "--accept-data-loss", quiet=True)
+    force_recovery(survivor, witness)
     for node in lost:
         shutil.rmtree(node.data)
         node.start()
     assert cluster.read("late")["revision"] == (1 if CONTROL else None)
     witness.start()
+    adopt(survivor, witness)
     assert wait_for(lambda: cluster.read("late")["revision"] == 1, 30)
     assert wait_for(lambda: cluster.client("open", check=False, quiet=True).returncode == 0, 20)
     cluster.client("staleness", "accept-loss", check=False, quiet=True)

@@ -3,7 +3,7 @@ The shard returns, but neither hands the delete over nor closes the cluster. --c
 
 import time
 
-from commands import say, until
+from commands import adopt, force_recovery, say, until
 from tools_lib import CONTROL, Cluster, main
 
 
@@ -22,7 +22,7 @@ def case():
         node.start()
     time.sleep(3)
     c.join = survivor.address
-    c.admin("admin", "force-recovery", "--accept-data-loss", quiet=True)
+    force_recovery(survivor, witness)
     time.sleep(8)
     if c.client("open", check=False).returncode:
         c.admin("admin", "forget", witness.address)
@@ -45,7 +45,10 @@ def case():
         status.get("awaiting_adoption"),
         c.search(text="motion")[0],
     )
-    return not hidden
+    assert c.client("open", check=False).returncode, "it opens while the witness waits"
+    adopt(survivor, witness)
+    assert until(lambda: c.client("open", check=False).returncode == 0, 40, 1)
+    return not hidden or c.ids("motion") != []
 
 
 main(case)

@@ -4,6 +4,7 @@ unless the audit logs were imported. With --control the shard has returned first
 import shutil
 import time
 
+from commands import adopt, force_recovery
 from sealing_lib import wait_for
 from tools_lib import CONTROL, Cluster, main
 
@@ -23,13 +24,13 @@ def case():
         node.start()
     time.sleep(3)
     cluster.join = survivor.address
-    cluster.admin("admin", "force-recovery", "--accept-data-loss")
+    force_recovery(survivor, witness)
     for node in lost:
         shutil.rmtree(node.data)
         node.start()
     if CONTROL:
         witness.start()
-        time.sleep(5)
+        adopt(survivor, witness)
     if not wait_for(lambda: cluster.client("open", check=False).returncode == 0, 20):
         assert not CONTROL
         return False

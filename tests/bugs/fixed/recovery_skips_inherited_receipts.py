@@ -6,7 +6,7 @@
 import time
 
 import nodes
-from commands import forget, tm
+from commands import adopt, force_recovery, forget, tm
 from known_lib import CONTROL, run
 
 
@@ -33,11 +33,12 @@ def main():
         node.kill()
     survivor.start()
     time.sleep(5)
-    tm("admin", "force-recovery", "--accept-data-loss", "--join", survivor.address)
+    force_recovery(survivor, shard)
     for node in lost:
         forget(node, survivor.address)
     shard.start()
     gateway.start()
+    adopt(survivor, shard, gateway)
     new.open()
     opened = new.must("POST", "/v1/receipts/open", {"receipt": receipt})
     print(

@@ -7,7 +7,7 @@ import sys
 import time
 
 import nodes
-from commands import on, say, tm, until
+from commands import adopt, force_recovery, on, say, tm, until
 from known_lib import CONTROL, run
 
 
@@ -41,7 +41,7 @@ def lose(c, witness, writes):
     for n in [survivor, *others, gateway]:
         n.start()
     time.sleep(3)
-    tm("admin", "force-recovery", "--accept-data-loss", "--join", survivor.address)
+    force_recovery(survivor, witness)
     for n in lost:
         shutil.rmtree(n.data)
         n.start()
@@ -86,7 +86,7 @@ def main():
         for n in lost:
             n.kill()
         time.sleep(3)
-        tm("admin", "force-recovery", "--accept-data-loss", "--join", survivor.address)
+        force_recovery(survivor, w)
         for n in lost:
             shutil.rmtree(n.data)
             n.start()
@@ -96,6 +96,7 @@ def main():
             on(c, *step)
     say("dense log:", c.must("GET", "/v1/status")["indexes"]["dense"]["log"])
     w.start()
+    adopt(c.logs[-1], w)
     time.sleep(2)
     assert c.ready(50)
     time.sleep(2)

@@ -41,3 +41,20 @@ def until(test, seconds, pause=0.1):
 def forget(node, join):
     """It is refused until the node has been silent for some seconds."""
     assert until(lambda: cli("admin", "forget", node.address, "--join", join)[0] == 0, 30, 0.5), node.name
+
+
+def force_recovery(survivor, *off):
+    """Goes on with one log node, and without the shards that are `off`."""
+    without = [f"--without={shard.address}" for shard in off]
+    return tm("admin", "force-recovery", "--accept-data-loss", "--join", survivor.address, *without)
+
+
+def adopt(survivor, *late):
+    """Lets nodes that have missed a recovery follow it, once they have started to call."""
+    said = []
+
+    def has_named_all():
+        said.append(tm("admin", "adopt", "--join", survivor.address))
+        return all(node.address in "".join(said) for node in late)
+
+    assert until(has_named_all, 40, 0.5), said

@@ -5,8 +5,9 @@ import shutil
 import signal
 import time
 
+from commands import adopt, force_recovery
 from doubts_lib import Cluster
-from tools_lib import CONTROL, main, run
+from tools_lib import CONTROL, main
 
 
 def case():
@@ -26,11 +27,12 @@ def case():
         node.start()
     if CONTROL:
         ahead.signal(signal.SIGCONT)
-    run("admin", "force-recovery", "--accept-data-loss", "--join", survivor.address, quiet=True)
+    force_recovery(survivor, *[ahead] * (not CONTROL))
     for node in lost:
         node.start()
     c.write("keyword", [], wait="searchable")
     ahead.signal(signal.SIGCONT)
+    adopt(survivor, *[ahead] * (not CONTROL))
     assert any(c.client("open", check=False, quiet=True).returncode == 0 or time.sleep(1) for _ in range(60))
     c.client("staleness", "accept-loss", quiet=True)
     assert c.ready(60) and c.text("a") == "redacted"

@@ -47,7 +47,7 @@ pub use usage::ProcessUsage;
 
 /// One node's view of the world. Clones are cheap and share everything.
 #[derive(Clone)]
-pub struct Env(Arc<Parts>);
+pub struct Env(Arc<Parts>, Arc<CancellationToken>);
 
 struct Parts {
     clock: Arc<dyn Clock>,
@@ -60,7 +60,6 @@ struct Parts {
     runtimes: Option<Runtimes>,
     /// Only in a simulation.
     speed: Option<Arc<Speed>>,
-    stopped: CancellationToken,
 }
 
 impl Env {
@@ -73,16 +72,18 @@ impl Env {
     /// The real clock and network with any disk, and lanes sized for `cores`.
     pub fn real_with(disk: Arc<dyn Disk>, cores: usize) -> Self {
         let runtimes = Runtimes::current();
-        Self(Arc::new(Parts {
-            clock: Arc::new(SystemClock),
-            disk,
-            network: Arc::new(TcpNetwork { runtimes: runtimes.clone() }),
-            random: Mutex::new(StdRng::from_os_rng()),
-            lanes: Some(Lanes::new(cores.max(1))),
-            runtimes,
-            speed: None,
-            stopped: CancellationToken::new(),
-        }))
+        Self(
+            Arc::new(Parts {
+                clock: Arc::new(SystemClock),
+                disk,
+                network: Arc::new(TcpNetwork { runtimes: runtimes.clone() }),
+                random: Mutex::new(StdRng::from_os_rng()),
+                lanes: Some(Lanes::new(cores.max(1))),
+                runtimes,
+                speed: None,
+            }),
+            Arc::default(),
+        )
     }
 
     /// An environment with no threads of its own, whose randomness follows from `seed`.
@@ -103,16 +104,10 @@ impl Env {
         speed: Option<Arc<Speed>>,
     ) -> Self {
         let random = Mutex::new(StdRng::seed_from_u64(seed));
-        Self(Arc::new(Parts {
-            clock,
-            disk,
-            network,
-            random,
-            lanes: None,
-            runtimes: None,
-            speed,
-            stopped: CancellationToken::new(),
-        }))
+        Self(
+            Arc::new(Parts { clock, disk, network, random, lanes: None, runtimes: None, speed }),
+            Arc::default(),
+        )
     }
 
     /// The wall clock. It may be wrong, and may jump either way.
@@ -243,7 +238,7 @@ impl Env {
     /// Spawns a task that ends at [`Env::stop`], if not before. A node's long-lived tasks start here, so
     /// that they follow its load between the [`Runtimes`], and so that a test can stop one node among several.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
-        let stopped = self.0.stopped.clone();
+        let stopped = self.1.clone();
         let task = self.pausable(task);
         let until_stopped = async move {
             tokio::select! {
@@ -258,13 +253,18 @@ impl Env {
         }
     }
 
+    /// The same environment, for tasks that can be stopped without the rest. They stop with this one too.
+    pub fn part(&self) -> Self {
+        Self(self.0.clone(), Arc::new(self.1.child_token()))
+    }
+
     /// Ends every task started with [`Env::spawn`].
     pub fn stop(&self) {
-        self.0.stopped.cancel();
+        self.1.cancel();
     }
 
     /// Completes once [`Env::stop`] has been called.
     pub async fn stopped(&self) {
-        self.0.stopped.cancelled().await;
+        self.1.cancelled().await;
     }
 }

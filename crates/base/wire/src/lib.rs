@@ -6,6 +6,7 @@
 pub mod batch;
 mod call;
 pub mod erasure;
+pub mod fence;
 pub mod log;
 pub mod map;
 pub mod parking;

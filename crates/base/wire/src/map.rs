@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commits, Models, Partition, Partitioning, PerIndex, SlotRange, Timestamp, TokenBits};
+use tidemark_core::{Commits, Models, Partition, Partitioning, PerIndex, SlotRange, TokenBits};
 
 use crate::{
     Address, Call,
@@ -232,14 +232,8 @@ pub struct Heartbeat {
 /// The log that a node has followed so far. One with an empty folder has followed none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Allegiance {
-    /// How many forced recoveries the node knows of.
-    pub era: u64,
+    pub era: Option<u64>,
     pub voters: Vec<Address>,
-    /// The voters of a forced log that the node takes for old disks, since it has seen later ones. If their leader answers
-    /// all the same, an operator has adopted the node.
-    pub doubted: Vec<Address>,
-    /// When the node last knew that log to work. A log node has none until it has opened its files.
-    pub last_served: Option<Timestamp>,
     /// The last commits that this process has seen of that log.
     pub commits: Commits,
 }
@@ -258,32 +252,18 @@ pub struct Callers {
     /// The nodes that follow it, if it leads the map.
     pub following: BTreeSet<Address>,
     /// Those that it turns away until they are adopted.
-    pub awaiting_adoption: BTreeSet<Address>,
+    pub awaiting_adoption: BTreeMap<Address, Role>,
     /// The furthest commits that any caller has seen.
     pub commits: Commits,
 }
 
-/// To the map's leader: an operator's word that the nodes which it has just turned away for their allegiance may follow
-/// it. The reply names them.
+/// To the map's leader: an operator's word that the nodes which it turns away may follow it. The reply names them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Adopt;
 
 impl Call for Adopt {
     const METHOD: u16 = 212;
     type Reply = BTreeSet<Address>;
-}
-
-/// To a forced log's leader, from a node that is about to follow it. The reply names the voters of a log from before `era`,
-/// if the leader finds one working among `nodes` and those that it knows of.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindEarlierLog {
-    pub nodes: BTreeSet<Address>,
-    pub era: u64,
-}
-
-impl Call for FindEarlierLog {
-    const METHOD: u16 = 213;
-    type Reply = Option<BTreeSet<Address>>;
 }
 
 /// For operators alone: nothing is decided from it.
@@ -310,7 +290,7 @@ impl Call for GetVitals {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub version: u64,
-    /// How many recoveries of the map have been forced.
+    /// That of the leader's log, which the node now follows.
     pub era: u64,
     pub trim_point: TrimPoint,
 }
@@ -347,15 +327,6 @@ pub struct WhichStart;
 
 impl Call for WhichStart {
     const METHOD: u16 = 210;
-    type Reply = u64;
-}
-
-/// To a shard or log node: how many forced recoveries it has followed.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct WhichEra;
-
-impl Call for WhichEra {
-    const METHOD: u16 = 221;
     type Reply = u64;
 }
 

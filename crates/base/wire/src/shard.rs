@@ -43,12 +43,18 @@ pub struct Addressed<C> {
     pub calls: Vec<Bytes>,
     /// The longest that an answer waits for the batch's others.
     pub patience: Duration,
+    /// Of the log whose barriers the caller passes. A shard that follows another refuses.
+    pub era: Option<u64>,
     kind: PhantomData<C>,
 }
 
 impl<C> Addressed<C> {
     pub fn new(slots: SlotRange, calls: Vec<Bytes>) -> Self {
-        Self { slots, calls, patience: SLICE_EVERY, kind: PhantomData }
+        Self { slots, calls, patience: SLICE_EVERY, era: None, kind: PhantomData }
+    }
+
+    pub fn in_era(self, era: Option<u64>) -> Self {
+        Self { era, ..self }
     }
 
     pub fn with_patience(self, patience: Duration) -> Self {

@@ -10,14 +10,15 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
-use tidemark_core::{PerIndex, Timestamp};
+use tidemark_core::PerIndex;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{Address, Refusal, receipts::Loss};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     AdminError, GroupId,
-    messages::{ChangeVoters, Envelope, Force, Found, Message, RollCall, Vouch},
+    era::is_of_era,
+    messages::{ChangeVoters, Envelope, Force, Found, Lineage, Message, RollCall, Vouch},
     raft::{Ballot, LEASE, Name},
     recovery::Holding,
     roster::Roster,
@@ -94,73 +95,94 @@ pub async fn vouch_for_disks(
     Ok(waiting.into_iter().map(|(.., voter)| voter).collect())
 }
 
-/// Restarts each leaderless group from the most advanced log among the survivors, and makes them its voters.
+/// Restarts every group from the most advanced log among the survivors, and makes them its voters.
 ///
-/// Whatever only the other nodes held is lost. They must be stopped first. One that starts later sets its
-/// log aside. It takes two steps, so that the map can record the loss before any index answers again.
+/// Whatever only the other nodes held is lost. The map's group restarts first, so that the shards can enter the new era
+/// and the map can record the loss before any index answers again.
 pub struct ForcedRecovery<'a> {
     rpc: &'a Rpc,
     survivors: &'a BTreeSet<Address>,
+    /// For each of [`GroupId::ALL`], the survivors' answers.
+    named: Vec<Answers>,
+    /// And those of all the nodes with its newest lineage.
+    known: Vec<Answers>,
     sequencers: Vec<(GroupId, Address, Force)>,
-    /// What the sequencers that are yet to restart may have lost, if there are any.
-    pub loss: Option<Loss>,
 }
 
 impl<'a> ForcedRecovery<'a> {
-    /// Restarts the map's group. It is refused while every group has a working majority, and while a node that is
-    /// not named runs with a newer log.
-    pub async fn begin(
+    /// Changes nothing.
+    pub async fn survey(
         rpc: &'a Rpc,
         survivors: &'a BTreeSet<Address>,
         deadline: Instant,
     ) -> Result<Self, AdminError> {
-        let groups =
+        let named =
             try_join_all(GroupId::ALL.map(|group| survey(rpc, group, survivors, deadline, |_| false)))
                 .await?;
-        sole_cluster(&groups)?;
+        sole_cluster(&named)?;
         let widen = |(group, named)| ask_all_known(rpc, group, named, deadline);
-        let mut known = join_all(GroupId::ALL.into_iter().zip(&groups).map(widen)).await;
+        let mut known = join_all(GroupId::ALL.into_iter().zip(&named).map(widen)).await;
         if known.iter().any(|answers| works(answers) && !can_elect(answers)) {
             // A leader takes a while to miss the voters that it has just lost.
             sleep(2 * LEASE).await;
-            known = join_all(GroupId::ALL.into_iter().zip(&groups).map(widen)).await;
+            known = join_all(GroupId::ALL.into_iter().zip(&named).map(widen)).await;
         }
-        if known.iter().all(works) && !known.iter().any(|answers| is_half_recovered(answers, survivors)) {
-            return Err(AdminError::Healthy);
-        }
-        let leaderless = groups.iter().zip(&known).filter(|(_, known)| !works(known));
-        let left_out: BTreeSet<_> = leaderless.flat_map(|(named, known)| further_on(named, known)).collect();
-        if !left_out.is_empty() {
-            return Err(AdminError::LeavesOut(left_out));
-        }
+        Ok(Self { rpc, survivors, named, known, sequencers: Vec::new() })
+    }
+
+    pub fn cluster(&self) -> Option<u128> {
+        self.named.iter().find_map(cluster_of)
+    }
+
+    fn eras(&self) -> impl Iterator<Item = u64> {
+        self.known.iter().flat_map(Answers::values).filter_map(|held| Some(held.lineage?.era))
+    }
+
+    pub fn highest_era(&self) -> u64 {
+        self.eras().max().unwrap_or(0)
+    }
+
+    /// The era in which every group has a working majority, if there is one.
+    pub fn working_era(&self) -> Option<u64> {
+        let era = self.highest_era();
+        (self.known.iter().all(works) && self.eras().all(|own| is_of_era(own, era))).then_some(era)
+    }
+
+    /// Whether an earlier recovery was cut short while one survivor was the only voter. [`Self::finish`] then ends it.
+    pub fn lacks_only_voters(&self) -> bool {
+        self.working_era().is_some()
+            && self.known.iter().any(|answers| is_half_recovered(answers, self.survivors))
+    }
+
+    /// Fails while a node that is not named runs with a newer log.
+    pub fn check_none_left_out(&self) -> Result<(), AdminError> {
+        let groups = self.named.iter().zip(&self.known);
+        let left_out = BTreeSet::from_iter(groups.flat_map(|(named, known)| further_on(named, known)));
+        if left_out.is_empty() { Ok(()) } else { Err(AdminError::LeavesOut(left_out)) }
+    }
+
+    /// Restarts the map's group in `era`, which is above [`Self::highest_era`]. Returns what the indexes may have lost.
+    pub async fn begin(&mut self, era: u64, deadline: Instant) -> Result<Loss, AdminError> {
+        let mut loss = Loss { kept_through: PerIndex::default(), before_era: 0 };
         let mut orders = Vec::new();
-        let mut loss = Loss { kept_through: PerIndex::from_fn(|_| Timestamp(i64::MAX)), before_era: 0 };
-        for ((group, answers), known) in GroupId::ALL.into_iter().zip(&groups).zip(&known) {
-            let works = works(known);
+        for (group, answers) in GroupId::ALL.into_iter().zip(&self.named) {
             let copies =
                 answers.iter().filter_map(|(node, held)| Some((held.lineage?, held.last.as_ref()?, node)));
-            let (mut lineage, _, best) = copies.max().ok_or(AdminError::NoCopy(group))?;
-            lineage.era =
-                known.values().filter_map(|held| Some(held.lineage?.era)).fold(lineage.era, u64::max);
-            if !works {
-                lineage.era += 1;
-                let term =
-                    answers.values().filter_map(|held| Some(held.ballot.as_ref()?.term)).max().unwrap_or(0);
-                let ballot = Ballot { term: term + 1, node_id: Name(best.clone()) };
-                orders.push((group, best.clone(), Force { lineage, ballot, survivors: survivors.clone() }));
-            }
+            let (lineage, _, best) = copies.max().ok_or(AdminError::NoCopy(group))?;
+            let term =
+                answers.values().filter_map(|held| Some(held.ballot.as_ref()?.term)).max().unwrap_or(0);
+            let ballot = Ballot { term: term + 1, node_id: Name(best.clone()) };
+            let (lineage, survivors) = (Lineage { era, ..lineage }, self.survivors.clone());
+            orders.push((group, best.clone(), Force { lineage, ballot, survivors }));
             if let GroupId::Sequencer(index) = group {
-                loss.before_era += lineage.era;
-                if !works {
-                    loss.kept_through[index] = answers[best].last_time;
-                }
+                loss.before_era += era;
+                loss.kept_through[index] = answers[best].last_time;
             }
         }
-        // The map's group comes last in `GroupId::ALL`.
-        if let Some((group, node, force)) = orders.pop_if(|(group, ..)| *group == GroupId::Map) {
-            insist(rpc, &node, group, force, deadline).await?;
-        }
-        Ok(Self { rpc, survivors, loss: (!orders.is_empty()).then_some(loss), sequencers: orders })
+        let (group, node, force) = orders.pop().expect("the map's group comes last");
+        insist(self.rpc, &node, group, force, deadline).await?;
+        self.sequencers = orders;
+        Ok(loss)
     }
 
     pub async fn finish(self, deadline: Instant) -> Result<(), AdminError> {
@@ -176,20 +198,7 @@ impl<'a> ForcedRecovery<'a> {
 /// Asks the `named` nodes again, then every node that an answer mentions, and so on. The named ones may have been
 /// retired long ago. Only the answers of the newest lineage are returned.
 async fn ask_all_known(rpc: &Rpc, group: GroupId, named: &Answers, deadline: Instant) -> Answers {
-    let mut answers = ask_widely(rpc, group, mentioned(named), cluster_of(named), deadline).await;
-    let newest = answers.values().filter_map(|held| held.lineage).max();
-    answers.retain(|_, held| held.lineage == newest);
-    answers
-}
-
-/// Asks some nodes, then every node that an answer mentions, and so on. With no `cluster`, the first answers name it.
-async fn ask_widely(
-    rpc: &Rpc,
-    group: GroupId,
-    mut to_ask: BTreeSet<Address>,
-    mut cluster: Option<u128>,
-    deadline: Instant,
-) -> Answers {
+    let (mut to_ask, mut cluster) = (mentioned(named), cluster_of(named));
     let (mut answers, mut asked) = (Answers::new(), BTreeSet::new());
     while !to_ask.is_empty() {
         answers.extend(ask_all(rpc, group, &to_ask, deadline, |_| false).await);
@@ -198,6 +207,8 @@ async fn ask_widely(
         asked.extend(to_ask);
         to_ask = &mentioned(&answers) - &asked;
     }
+    let newest = answers.values().filter_map(|held| held.lineage).max();
+    answers.retain(|_, held| held.lineage == newest);
     answers
 }
 
@@ -209,24 +220,6 @@ fn mentioned(answers: &Answers) -> BTreeSet<Address> {
 
 fn cluster_of(answers: &Answers) -> Option<u128> {
     answers.values().find_map(|held| held.cluster.or(Some(held.lineage?.cluster)))
-}
-
-/// The voters of a map's group that still works, though a recovery has begun `era` elsewhere. It looks among `nodes` and
-/// those that they know of, and asks as an operator would, so no node gives up its log on hearing from it.
-pub async fn find_earlier_log(
-    rpc: &Rpc,
-    nodes: BTreeSet<Address>,
-    era: u64,
-    deadline: Instant,
-) -> Option<BTreeSet<Address>> {
-    let mut by_era = BTreeMap::<u64, Answers>::new();
-    for (node, held) in ask_widely(rpc, GroupId::Map, nodes, rpc.cluster(), deadline).await {
-        if let Some(lineage) = held.lineage {
-            by_era.entry(lineage.era).or_default().insert(node, held);
-        }
-    }
-    let (_, working) = by_era.range(..era).rfind(|(_, answers)| works(answers))?;
-    Some(newest_roster(working)?.voters())
 }
 
 /// Repeats the check for newer logs on the node that is about to be forced, whose answer is `own`. It may reach nodes

@@ -1,34 +1,67 @@
-//! How far a node has followed the forced recoveries.
+//! Eras. A cluster begins in era 0, and each forced recovery begins another.
 //!
-//! A later era is not always the cluster's: a recovery can be forced by mistake, while the voters work out of its sight.
-//! So the map's leader alone decides who follows it. Until then a node's barriers pass over that log, and its replicas keep theirs.
+//! A node follows one era, and heeds no log of any other. Only equality counts, since a later era is not always the
+//! cluster's: a recovery can be lost, or be forced by mistake. So two recoveries must not share a number, even if neither
+//! knows of the other.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-};
+use std::sync::Arc;
 
-/// The era of the map's group that a node follows. Clones share it.
-#[derive(Clone)]
-pub struct FollowedEra(Arc<AtomicU64>);
+use parking_lot::RwLock;
+use tidemark_core::Timestamp;
+
+/// The low bits of an era are random, and the rest are seconds since 1970.
+const RANDOM_BITS: u32 = 16;
+
+/// An era above `highest`, and above any that was begun earlier by a clock that agrees with this one.
+pub fn new_era(highest: u64, now: Timestamp, random: u64) -> u64 {
+    let seconds = (highest >> RANDOM_BITS).max(now.0.max(0) as u64 / 1000) + 1;
+    seconds << RANDOM_BITS | random >> (u64::BITS - RANDOM_BITS)
+}
+
+/// Whether it is the first era, or one that a release before 0.6.0 began. Those counted each group's recoveries.
+pub fn is_counted_era(era: u64) -> bool {
+    era >> RANDOM_BITS == 0
+}
+
+/// Whether a group's log belongs to `era`. Counted eras are the map's, from which a sequencer's count may differ.
+pub(crate) fn is_of_era(lineage_era: u64, era: u64) -> bool {
+    lineage_era == era || is_counted_era(lineage_era.max(era))
+}
+
+/// The era that a node follows. Clones share it.
+///
+/// An operator's command has none, nor has a node until a log lets it in. They go by whichever log they are pointed at.
+#[derive(Clone, Default)]
+pub struct FollowedEra(Arc<RwLock<Option<u64>>>);
 
 impl FollowedEra {
-    pub fn new(era: u64) -> Self {
-        Self(Arc::new(era.into()))
+    pub fn new(era: Option<u64>) -> Self {
+        Self(Arc::new(RwLock::new(era)))
     }
 
-    pub fn get(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+    pub fn get(&self) -> Option<u64> {
+        *self.0.read()
     }
 
     pub fn set(&self, era: u64) {
-        self.0.store(era, Ordering::Relaxed);
+        *self.0.write() = Some(era);
+    }
+
+    pub fn heeds(&self, era: u64) -> bool {
+        self.get().is_none_or(|own| own == era)
     }
 }
 
-/// An operator's command follows whichever log it is pointed at.
-impl Default for FollowedEra {
-    fn default() -> Self {
-        Self::new(u64::MAX)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_era_is_above_the_known_ones_whatever_the_clock_says() {
+        let first = new_era(3, Timestamp(1_800_000_000_000), u64::MAX);
+        for now in [i64::MIN, 0, 1_800_000_000_000] {
+            assert!(new_era(first, Timestamp(now), 0) > first);
+            assert!(!is_counted_era(new_era(0, Timestamp(now), 0)));
+        }
     }
 }

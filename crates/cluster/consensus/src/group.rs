@@ -158,7 +158,8 @@ impl<M: StateMachine> Group<M> {
         }
     }
 
-    /// Returns once a majority has applied the command, so that every later barrier covers it.
+    /// Returns once a majority has applied the command, so that every later barrier covers it, and the log has passed
+    /// the [fence](crate::Fence).
     pub async fn confirm(&self, position: Position, deadline: Instant) -> Result<(), ProposeError> {
         self.replica.confirm(position.0, deadline).await
     }
@@ -197,14 +198,9 @@ impl<M: StateMachine> Group<M> {
         look(&self.state.read())
     }
 
-    /// How many recoveries of this replica's log have been forced.
+    /// That of this replica's log.
     pub fn era(&self) -> u64 {
         self.replica.lineage().map_or(0, |lineage| lineage.era)
-    }
-
-    /// When a recovery was last forced on this replica, unless it has restarted since.
-    pub fn forced(&self) -> Option<Instant> {
-        self.replica.forced()
     }
 
     /// Changes after the local state does.

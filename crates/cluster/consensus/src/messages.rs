@@ -24,7 +24,7 @@ use crate::{
 /// Names one history. Log ids mean nothing across two lineages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lineage {
-    /// How many times an operator has forced a recovery.
+    /// See [`crate::era`].
     pub era: u64,
     pub cluster: u128,
 }
@@ -98,7 +98,7 @@ messages! {
     102: TransferLeaderRequest<Types> => TransferLeaderResponse<Types>,
     110: RollCall => Holding,
     111: Admit => (Lineage, LogId),
-    112: Confirm => (),
+    112: Confirm => bool,
     113: Farewells => (),
     120: Found => Lineage,
     121: ChangeVoters => (),
@@ -194,7 +194,8 @@ pub(crate) struct RollCall;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Admit;
 
-/// Answered once the replica is ready and has applied the entry at `index`.
+/// Answered once the replica is ready and has applied the entry at `index`. The reply says whether its node still follows
+/// that log's era, for the [fence](crate::fence).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Confirm {
     pub index: u64,
@@ -265,8 +266,6 @@ pub(crate) struct Greet {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Greeting {
-    /// Of the groups on which a recovery has been forced.
-    pub forced: Vec<(GroupId, Lineage)>,
     pub clock: Timestamp,
     pub claim: Claim,
     /// Of the voters.

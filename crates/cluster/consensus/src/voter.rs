@@ -8,14 +8,14 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::RwLock;
-use tidemark_core::{Index, Timestamp};
+use tidemark_core::Index;
 use tidemark_env::Env;
 use tidemark_rpc::{Router, Rpc};
-use tidemark_wire::{Address, Refusal};
+use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    AddressTaken, AdminError, Barrier, FollowedEra, Group, GroupId, OpenError, Retention, SeenRosters,
+    AddressTaken, AdminError, Barrier, Fence, FollowedEra, Group, GroupId, OpenError, Retention, SeenRosters,
     StateMachine, admin,
     claims::Claims,
     clock::{self, Clocks},
@@ -46,18 +46,17 @@ impl Voter {
         let claims = Arc::new(Claims::new(&env, me.clone()));
         let host = Host {
             env: env.clone(),
+            fence: Arc::new(Fence::new(rpc.clone())),
             rpc,
             me,
             claims,
             greetings: Arc::default(),
             contact: Arc::default(),
             round_trips: Arc::default(),
-            waking: Arc::default(),
             retention,
             acquaintances: Arc::default(),
             possible_voters: Arc::default(),
             forgotten: Arc::default(),
-            consent: Arc::default(),
             followed: Arc::default(),
             is_routed: watch::Sender::new(false),
         };
@@ -65,7 +64,6 @@ impl Voter {
         env.spawn(reserve::keep_filled(env.clone()));
         env.spawn(voter.clone().greet_voters());
         env.spawn(voter.clone().greet_own_address());
-        env.spawn(voter.clone().watch_for_freezes());
         voter
     }
 
@@ -103,7 +101,7 @@ impl Voter {
         let voter = self.clone();
         router.route(move |Ask, _| {
             let mut answer = Answer { era: voter.era(), clock: voter.0.host.env.now(), ..Answer::default() };
-            for index in Index::ALL.into_iter().filter(|_| voter.0.host.waking.is_awake()) {
+            for index in Index::ALL {
                 let Some(replica) = voter.replica(GroupId::Sequencer(index)) else { continue };
                 let Some((known, allowances)) = replica.knowledge() else { continue };
                 (answer.indexes[index], answer.allowances[index]) = (Some(known), allowances);
@@ -127,31 +125,18 @@ impl Voter {
         *self.0.host.possible_voters.lock() = nodes;
     }
 
-    /// Names the shards, which this node asks about forced recoveries after it was frozen.
-    pub fn set_shards(&self, shards: BTreeSet<Address>) {
-        *self.0.host.waking.shards.lock() = shards;
+    pub fn fence(&self) -> &Fence {
+        &self.0.host.fence
     }
 
-    /// Has a recovery that is forced on this node wait for `consent`, which is given the deadline. Call it once.
-    pub fn force_only_with<F>(&self, consent: impl Fn(Instant) -> F + Send + Sync + 'static)
-    where
-        F: Future<Output = Result<(), Refusal>> + Send + 'static,
-    {
-        self.0.host.consent.get_or_init(|| Box::new(move |deadline| Box::pin(consent(deadline))));
-    }
-
-    /// Keeps this node's logs on meeting a later era than `era`, unless that one's leader has made the node a member.
+    /// Has this node answer for the fence only in `era`, and give up its other logs once it meets that era's.
     pub fn follow(&self, era: FollowedEra) {
         *self.0.host.followed.lock() = era;
     }
 
-    /// How many recoveries have been forced on this node's log of the map.
+    /// That of this node's log of the map.
     pub fn era(&self) -> u64 {
         self.replica(GroupId::Map).and_then(|map| map.lineage()).map_or(0, |lineage| lineage.era)
-    }
-
-    pub fn last_commit_time(&self) -> Timestamp {
-        self.replicas().iter().map(|replica| replica.holding().last_time).max().unwrap_or_default()
     }
 
     /// The wall clocks of one group's voters, or `None` unless a quorum of them has been heard lately.
@@ -184,7 +169,7 @@ impl Voter {
             *applied.membership.log_id() >= seen
                 && applied.roster.halves.iter().all(|half| half.contains(&replica.me))
         };
-        self.is_ready() && self.0.host.waking.is_awake() && self.replicas().iter().all(counts)
+        self.is_ready() && self.replicas().iter().all(counts)
     }
 
     /// Completes if another process turns out to have this node's address. This one is then never heard, and
@@ -230,13 +215,6 @@ impl Voter {
         self.replicas().iter().flat_map(|replica| replica.roster().voters()).collect()
     }
 
-    async fn watch_for_freezes(self) {
-        let Host { rpc, me, waking, .. } = &self.0.host;
-        let fellows = || self.voters().into_iter().filter(|voter| voter != me).collect();
-        let own_era = || self.replicas().iter().filter_map(|replica| Some(replica.lineage()?.era)).max();
-        waking.watch(rpc, fellows, own_era).await;
-    }
-
     /// Compares clocks and claims with the other voters, which also shows them that they can be called.
     async fn greet_voters(self) {
         let Host { env, me, .. } = &self.0.host;
@@ -254,9 +232,6 @@ impl Voter {
         let deadline = asked + clock::TIMEOUT;
         if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
             claims.learn(greeting.claims);
-            for (group, lineage) in greeting.forced {
-                self.replica(group).into_iter().for_each(|replica| replica.stop_if_superseded(lineage));
-            }
             if let Some(ago) = greeting.gateway_contact {
                 contact.note(&voter, ago);
             }
@@ -301,9 +276,7 @@ impl Voter {
         greetings.retain(|node, _| voters.contains(node));
         greetings.insert(from, Instant::now());
         drop(greetings);
-        let forced = |it: &Arc<Replica>| Some((it.group, it.lineage().filter(|lineage| lineage.era > 0)?));
         Greeting {
-            forced: self.replicas().iter().filter_map(forced).collect(),
             clock: env.now(),
             claim: *claims.own.borrow(),
             claims: claims.about(&voters),

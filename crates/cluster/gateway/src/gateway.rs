@@ -1,8 +1,11 @@
 //! A gateway's life: it joins a cluster, serves, and drains. Each of its routes is a method in `routes`.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use tidemark_api::ApiError;
@@ -11,11 +14,15 @@ use tidemark_env::Env;
 use tidemark_log::LastCommit;
 use tidemark_map::MapClient;
 use tidemark_rpc::Rpc;
+use tokio::time::sleep;
 
 use crate::{
     encoder::QueryEncoder, error::unavailable, metrics::Metrics, routes::readiness::Trials,
     services::Services,
 };
+
+/// How long the services of an earlier era go on, so that the requests which use them end with a reason.
+const LAST_REQUESTS_TIME: Duration = Duration::from_secs(120);
 
 /// Answers the API. Clones are cheap and share everything. Dropping a call's future stops its work.
 #[derive(Clone)]
@@ -29,36 +36,67 @@ struct Parts {
     env: Env,
     map: MapClient,
     metrics: Arc<Metrics>,
-    services: OnceLock<Services>,
+    services: Succession,
     encoder: OnceLock<Arc<dyn QueryEncoder>>,
     is_draining: AtomicBool,
     trials: Trials,
+}
+
+/// The services of each era that the gateway has followed. Requests borrow them, so none is dropped.
+#[derive(Default)]
+struct Succession(OnceLock<Box<(Services, Succession)>>);
+
+impl Succession {
+    fn latest(&self) -> Option<&Services> {
+        let all = std::iter::successors(self.0.get(), |last| last.1.0.get());
+        all.last().map(|last| &last.0)
+    }
+}
+
+impl Parts {
+    /// Starts afresh in each era. All that a gateway has seen goes by commit numbers, which a recovery may use again.
+    async fn follow_each_era(self: Arc<Self>, rpc: Rpc) {
+        let mut place = &self.services;
+        loop {
+            let env = self.env.part();
+            let joined = match Services::join(
+                env.clone(),
+                rpc.clone(),
+                self.map.clone(),
+                self.metrics.clone(),
+            )
+            .await
+            {
+                Ok(services) => services,
+                Err(error) => return tracing::error!(%error, "the gateway cannot join the cluster"),
+            };
+            let (services, next) = &**place.0.get_or_init(|| Box::new((joined, Succession::default())));
+            let serve = async {
+                tokio::join!(services.watch_sweeps(), crate::audit::witness(&env, &services.log));
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.map.until_era_is_not(services.log.barrier().followed_era()) => {}
+                () = serve => {}
+            }
+            self.env.spawn(async move {
+                sleep(LAST_REQUESTS_TIME).await;
+                env.stop();
+            });
+            place = next;
+        }
+    }
 }
 
 impl Gateway {
     /// Starts following the cluster, until `env` stops. Calls are refused until the cluster exists.
     pub fn start(env: Env, rpc: Rpc, map: MapClient) -> Self {
         let (metrics, services, encoder, is_draining) = Default::default();
-        let parts = Arc::new(Parts {
-            env,
-            map: map.clone(),
-            metrics,
-            services,
-            encoder,
-            is_draining,
-            trials: Trials::default(),
-        });
-        let gateway = Self { parts: parts.clone(), last_commit: None };
-        gateway.parts.env.spawn(async move {
-            match Services::join(parts.env.clone(), rpc, map, parts.metrics.clone()).await {
-                Ok(services) => {
-                    let services = parts.services.get_or_init(|| services);
-                    tokio::join!(services.watch_sweeps(), crate::audit::witness(&parts.env, &services.log));
-                }
-                Err(error) => tracing::error!(%error, "the gateway cannot join the cluster"),
-            }
-        });
-        gateway
+        let parts =
+            Arc::new(Parts { env, map, metrics, services, encoder, is_draining, trials: Trials::default() });
+        parts.env.spawn(parts.clone().follow_each_era(rpc));
+        Self { parts, last_commit: None }
     }
 
     /// Supplies the cluster's models. If it records any, the gateway is not ready until then.
@@ -79,7 +117,7 @@ impl Gateway {
         if let Some(reason) = self.parts.map.turned_away() {
             return Err(unavailable(format!("this gateway may not yet follow the log at {reason}")));
         }
-        self.parts.services.get().ok_or_else(|| {
+        self.parts.services.latest().ok_or_else(|| {
             unavailable(format!("this gateway has not joined a cluster yet; {}", self.parts.map.remedy()))
         })
     }

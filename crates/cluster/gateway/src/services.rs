@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_consensus::Barrier;
+use tidemark_consensus::{Barrier, FollowedEra};
 use tidemark_env::Env;
 use tidemark_log::LogClient;
 use tidemark_map::{JoinError, MapClient};
@@ -48,8 +48,11 @@ impl Services {
         let (cluster, settings) = (first.cluster, first.settings.clone());
         let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
         let barrier = log.barrier();
+        let era = keeper.followed_era().get();
         keeper.add_barrier(barrier.clone());
-        let shards = Shards::start(env.clone(), rpc.clone(), first.serving(), metrics.clone());
+        // These services stay in their era when the node leaves it.
+        barrier.follow(FollowedEra::new(era));
+        let shards = Shards::start(env.clone(), rpc.clone(), era, first.serving(), metrics.clone());
         shards.follow(&first, &keeper.identity().address);
         let views = Views::start(env.clone(), shards.clone(), log.clone(), metrics.clone());
         let ingest = Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, map.clone());

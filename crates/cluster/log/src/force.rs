@@ -25,6 +25,7 @@ pub async fn force_recovery(
     env: &Env,
     rpc: &Rpc,
     survivors: &[Address],
+    without: &[Address],
     deadline: Instant,
 ) -> Result<Option<WholeThrough>, AdminError> {
     let pass = async |voters| {
@@ -32,7 +33,7 @@ pub async fn force_recovery(
         passed.map_err(|error| AdminError::NotResumed(error.index))
     };
     let mut voters = survivors.to_vec();
-    match tidemark_map::force_recovery(env, rpc, survivors, deadline).await {
+    match tidemark_map::force_recovery(env, rpc, survivors, without, deadline).await {
         Err(healthy @ AdminError::Consensus(Healthy)) => {
             let map = tidemark_map::current_map(rpc, survivors, deadline).await?;
             // The named nodes may be former voters, which answer no barrier.

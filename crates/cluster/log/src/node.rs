@@ -19,7 +19,10 @@ use tidemark_wire::{
     recovery::{GetMissingBatches, GetRecoveries},
     seals::{GetOrders, GetOrdersOf, LastEvents},
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::{
     ForLeader, LogClient,
@@ -35,6 +38,7 @@ use crate::{
 
 /// How often the node looks at its readiness and its free space.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const CLOSING_TIME: Duration = Duration::from_secs(2);
 
 /// Why a log node cannot start. Each needs an operator.
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +54,7 @@ pub enum StartError {
 pub struct LogNode {
     env: Env,
     map: MapClient,
+    keeper: Arc<Keeper>,
     voter: Voter,
     barrier: Barrier,
     erasure_interval: watch::Sender<Duration>,
@@ -78,7 +83,7 @@ impl LogNode {
     ) -> Result<Self, StartError> {
         let voter =
             Voter::with_retention(env.clone(), rpc.clone(), map.identity().address.clone(), retention);
-        Keeper::start(&env, router, voter.clone(), map.clone()).await?;
+        let keeper = Keeper::start(&env, router, voter.clone(), map.clone()).await?;
         let disk = env.disk();
         let archive = env.run(Lane::Io(Index::Keyword), move || Archive::open(disk)).await;
         let archive =
@@ -93,12 +98,11 @@ impl LogNode {
         let (keyword, dense, token) =
             tokio::try_join!(open(Index::Keyword), open(Index::Dense), open(Index::Token))?;
         voter.routes(router);
-        map.note_served(voter.last_commit_time());
 
         let erasure_interval = watch::Sender::new(DEFAULT_ERASURE_INTERVAL);
         let barrier = Barrier::start(rpc.clone(), map.log_nodes());
         barrier.follow(map.followed_era());
-        let node = Self { env: env.clone(), map, voter, barrier, erasure_interval };
+        let node = Self { env: env.clone(), map, keeper, voter, barrier, erasure_interval };
         // The map can show the state from before a restart for as long as its own group is slow.
         let asked = node.clone();
         router.route(move |IsReady { as_voter }, _| {
@@ -147,6 +151,7 @@ impl LogNode {
         let parked_files_are_safe = parking::start(&self.env, me.clone(), rpc.clone(), &router, map.clone());
         let client = LogClient::new(self.env.clone(), rpc, map.clone());
         client.barrier().follow(self.map.followed_era());
+        self.env.spawn(close_for_waiting_shards(self.keeper.clone(), client.clone()));
         let caretakers = PerIndex::from_fn(|index| {
             let driver = Driver {
                 env: self.env.clone(),
@@ -245,6 +250,21 @@ impl LogNode {
     }
 }
 
+/// Closes the cluster whenever a shard of another era is kept waiting. It may have the last record of deletes, and can't
+/// hand those over until an operator has adopted it.
+async fn close_for_waiting_shards(keeper: Arc<Keeper>, log: LogClient) {
+    let mut has_closed = false;
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        if !keeper.keeps_shard_waiting() {
+            has_closed = false;
+        } else if !has_closed && log.close(Instant::now() + CLOSING_TIME).await.is_ok() {
+            tracing::error!("a shard that waits to be adopted may hold lost seals, so the cluster is closed");
+            has_closed = true;
+        }
+    }
+}
+
 fn route_data(
     router: &Router,
     voter: Voter,
@@ -269,10 +289,8 @@ fn route_data(
         async move {
             let records = sequencer.records(after).await;
             // Only now, since a recovery may have been forced during the wait.
-            if voter.era() > era {
-                return Err(Refusal::NotReady(
-                    "the caller has not followed this node's forced recovery".into(),
-                ));
+            if era != u64::MAX && era != voter.era() {
+                return Err(Refusal::NotReady("the caller follows another era than this node's log".into()));
             }
             records
         }

@@ -3,30 +3,21 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use tidemark_consensus::{Barrier, ForcedRecovery, GroupId};
+use tidemark_consensus::{Barrier, GroupId};
 use tidemark_core::{Index, SLOTS, limits::MAX_DIMS};
 use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
-    map::{
-        Administer, Adopt, ClusterMap, GetCallers, InitCluster, InitOutcome, NodeAction, Role, SetVoterCount,
-        Settings, WatchMap, WhichStart,
-    },
+    map::{Administer, ClusterMap, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings, WatchMap},
     splits::{BeginSplit, CancelSplit},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use crate::{
-    keeper::strangers::{CALLS_WITHIN, VOTERS_PATIENCE},
-    leader_finder::LeaderFinder,
-    receipt_keys,
-};
+use crate::leader_finder::LeaderFinder;
 
 /// Long enough for one commit on slow disks.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-
-const ADOPTION_PAUSE: Duration = Duration::from_millis(250);
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// As many as the largest cluster has machines.
 const MAX_REPLICAS: u16 = 1000;
@@ -46,6 +37,22 @@ pub enum AdminError {
     Unavailable { address: Address, cause: CallError },
     #[error("the {0} index is still looking for its batches; it resumes once every survivor has answered")]
     NotResumed(Index),
+    #[error(
+        "the shard {0} still reaches a majority of its voters, so the recovery was refused; if they are to be given up, \
+         stop them first"
+    )]
+    VotersWork(Address),
+    #[error(
+        "the recovery needs every shard, and got no answer from {shards}. Start those that have their disks, and run this \
+         again. Make sure that the rest are switched off, and name them: --without {shards}",
+        shards = .0.join(",")
+    )]
+    SilentShards(Vec<Address>),
+    #[error(
+        "{node} has not saved the recovery ({cause}). Mend it, or switch it off and name it in --without if it is a \
+         shard, and run this again"
+    )]
+    EraNotSaved { node: Address, cause: CallError },
     #[error(transparent)]
     Consensus(#[from] tidemark_consensus::AdminError),
 }
@@ -178,105 +185,6 @@ pub async fn trust_disks(
         })?;
     }
     Ok(waiting)
-}
-
-/// Carries on with only these log nodes. If it is cut short, running it again finishes the job.
-///
-/// The receipts' keys are marked with the loss first, since no receipt can be opened until the indexes restart.
-pub async fn force_recovery(
-    env: &Env,
-    rpc: &Rpc,
-    survivors: &[Address],
-    deadline: Instant,
-) -> Result<(), AdminError> {
-    // By then every running node has missed its voters, and has called the survivors.
-    let all_have_called = (Instant::now() + VOTERS_PATIENCE + CALLS_WITHIN).min(deadline - ATTEMPT_TIMEOUT);
-    let voters = survivors.iter().cloned().collect();
-    let recovery = ForcedRecovery::begin(rpc, &voters, deadline).await?;
-    if let Some(loss) = recovery.loss {
-        let mut keys = receipt_keys(env, rpc, survivors, Vec::new(), deadline).await?;
-        keys[0].losses.add(loss);
-        keys[1..].iter_mut().for_each(|key| key.losses.add_as_inherited());
-        receipt_keys(env, rpc, survivors, keys, deadline).await?;
-    }
-    recovery.finish(deadline).await?;
-    // No barrier passes until every index has resumed.
-    let passed = Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await;
-    passed.map_err(|error| AdminError::NotResumed(error.index))?;
-    let mut all_adopted = BTreeSet::new();
-    loop {
-        let map = current_map(rpc, survivors, deadline).await?;
-        let is_last = is_followed_by_all(rpc, survivors, &map, deadline).await;
-        // Every recovery adopts the gateways. Any other stranger shows that the map may lack more.
-        let is_gateway = |node: &Address| map.member(node).is_some_and(|it| it.role == Role::Gateway);
-        let mut adopted = ask_leader(rpc, survivors, &Adopt, deadline).await?;
-        if !adopted.iter().all(is_gateway) {
-            adopted = adopt_more(rpc, survivors, adopted, deadline).await?;
-        }
-        all_adopted.extend(adopted);
-        if is_last || Instant::now() >= all_have_called {
-            until_following(rpc, survivors, &all_adopted, deadline).await;
-            return Ok(());
-        }
-        sleep(ADOPTION_PAUSE).await;
-    }
-}
-
-/// The nodes that follow the leader among `voters`. A shard or gateway has saved that before it says so.
-async fn followers(rpc: &Rpc, voters: &[Address], deadline: Instant) -> BTreeSet<Address> {
-    let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
-    let replies = join_all(voters.iter().map(|voter| rpc.call(voter, &GetCallers, soon))).await;
-    replies.into_iter().flatten().flat_map(|callers| callers.following).collect()
-}
-
-/// Returns once the `adopted` nodes follow, or their adoptions have lapsed.
-async fn until_following(rpc: &Rpc, voters: &[Address], adopted: &BTreeSet<Address>, deadline: Instant) {
-    let end = (Instant::now() + 2 * CALLS_WITHIN).min(deadline - ATTEMPT_TIMEOUT);
-    while Instant::now() < end && !adopted.is_subset(&followers(rpc, voters, deadline).await) {
-        sleep(ADOPTION_PAUSE).await;
-    }
-}
-
-/// Whether the leader among `voters` hears from every shard and log node on its map that answers, and from every gateway.
-/// Those can't be called.
-async fn is_followed_by_all(rpc: &Rpc, voters: &[Address], map: &ClusterMap, deadline: Instant) -> bool {
-    let following = followers(rpc, voters, deadline).await;
-    let absent = |role| map.with_role(role).filter(|node| !following.contains(&node.address));
-    let soon = deadline.min(Instant::now() + ADOPTION_PAUSE);
-    let callable = absent(Role::Shard).chain(absent(Role::Log));
-    let answers = join_all(callable.map(|node| rpc.call(&node.address, &WhichStart, soon))).await;
-    answers.iter().all(Result::is_err) && absent(Role::Gateway).next().is_none()
-}
-
-/// Lets the nodes that are looking for a leader follow the forced log of `log_nodes`, though they had other voters.
-/// Returns those nodes. If there are any, it goes on for as long as more turn up.
-pub async fn adopt(
-    rpc: &Rpc,
-    log_nodes: &[Address],
-    deadline: Instant,
-) -> Result<BTreeSet<Address>, AdminError> {
-    adopt_more(rpc, log_nodes, BTreeSet::new(), deadline).await
-}
-
-async fn adopt_more(
-    rpc: &Rpc,
-    log_nodes: &[Address],
-    mut adopted: BTreeSet<Address>,
-    deadline: Instant,
-) -> Result<BTreeSet<Address>, AdminError> {
-    let mut end =
-        if adopted.is_empty() { Instant::now() } else { deadline.min(Instant::now() + CALLS_WITHIN) };
-    loop {
-        for node in ask_leader(rpc, log_nodes, &Adopt, deadline).await? {
-            if adopted.insert(node) {
-                end = deadline.min(Instant::now() + CALLS_WITHIN);
-            }
-        }
-        if Instant::now() >= end {
-            return Ok(adopted);
-        }
-        sleep(ADOPTION_PAUSE).await;
-    }
 }
 
 /// The map of a voter that `log_nodes` lead to.

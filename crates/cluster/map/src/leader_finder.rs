@@ -66,11 +66,6 @@ impl LeaderFinder {
         outcome.map_err(|error| (target, error))
     }
 
-    /// Has the next call go to the next candidate, though the last one succeeded.
-    pub fn pass_over(&mut self) {
-        (self.likely, self.pause) = (None, LONGEST_PAUSE);
-    }
-
     /// After a call has succeeded, the node that answered it.
     pub fn leader(&self) -> Option<Address> {
         self.likely.clone()

@@ -7,6 +7,7 @@ mod client;
 mod keeper;
 mod leader_finder;
 mod plan;
+mod recovery;
 mod redundancy;
 mod ring;
 mod roster;
@@ -15,12 +16,12 @@ mod shortfall;
 use std::time::Duration;
 
 pub use admin::{
-    AdminError, administer, adopt, begin_split, cancel_split, current_map, force_recovery, init,
-    set_voter_count, trust_disks,
+    AdminError, administer, begin_split, cancel_split, current_map, init, set_voter_count, trust_disks,
 };
 pub use client::{JoinError, MapClient};
 pub use keeper::Keeper;
 pub use plan::splits::ShardsForSplit;
+pub use recovery::{adopt, force_recovery};
 pub use redundancy::{Redundancy, voters_outlive_a_zone};
 pub use ring::receipt_keys;
 pub use shortfall::{ZoneShortfall, zone_shortfalls};
@@ -29,6 +30,12 @@ pub use tidemark_wire::map::{Identity, NodeAction};
 
 /// A thousand nodes then cost the leader about a twentieth of a core.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Several elections. After that a node asks the spares too, since a forced recovery may have made them the voters.
+const VOTERS_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A node that has no leader calls each log node at least this often.
+const CALLS_WITHIN: Duration = Duration::from_secs(6);
 
 /// Lets a client check that a change, applied to its copy of the map, gave the keeper's map.
 fn checksum<'a>(members: impl Iterator<Item = &'a Member>) -> u32 {

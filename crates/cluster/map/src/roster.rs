@@ -192,9 +192,9 @@ pub(crate) struct History {
     /// replaced may still run on them. Snapshots of format 4 end before it.
     #[serde(deserialize_with = "or_default")]
     pub left_out: BTreeSet<Address>,
-    /// When that recovery was forced, by the forced node's clock.
+    /// When that recovery was forced, by the forced node's clock. Only the format needs it.
     #[serde(deserialize_with = "or_default")]
-    pub forced_at: Timestamp,
+    forced_at: Timestamp,
 }
 
 impl StateMachine for MapState {

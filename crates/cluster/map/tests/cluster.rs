@@ -97,7 +97,6 @@ impl Cluster {
                 voter.host(GroupId::Sequencer(index), Idle).await.unwrap();
             }
             voter.routes(&router);
-            client.note_served(voter.last_commit_time());
             Keeper::start(&env, &router, voter, client.clone()).await.unwrap();
             client.set_report(Report { ready: true, ..Report::default() });
         } else {
@@ -388,7 +387,7 @@ async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map
     cluster.start("log1:1").await.unwrap();
     let env = cluster.bed.env("operator:1");
     let (operator, deadline) = (Rpc::new(env.clone()), Instant::now() + seconds(20));
-    tidemark_map::force_recovery(&env, &operator, &["log1:1".into()], deadline).await.unwrap();
+    tidemark_map::force_recovery(&env, &operator, &["log1:1".into()], &[], deadline).await.unwrap();
     cluster
         .until(20, |map| voters(map) == ["log1:1"] && states(map) == "ready ready down down ready ready")
         .await;

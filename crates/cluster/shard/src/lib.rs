@@ -77,6 +77,5 @@ pub async fn run(
     erasure::add_routes(&router, &shard);
     recovery::add_routes(&router, &shard);
     serve::add_routes(&router, &shard);
-    shard.env.spawn(follow::ancestry::close_while_unadopted(shard.clone()));
     Ok(recovery::run(&shard).await?)
 }

@@ -334,6 +334,13 @@ impl Cluster {
         machines.iter().filter(|(_, machine)| !machine.retired).map(|(address, _)| address.clone()).collect()
     }
 
+    /// The retired ones too, which a survivor may still know of.
+    pub fn shards_that_are_off(&self) -> Vec<Address> {
+        let machines = self.machines.lock();
+        let off = machines.values().filter(|it| it.identity.role == Role::Shard && it.process.is_none());
+        off.map(|machine| machine.identity.address.clone()).collect()
+    }
+
     pub fn with_role(&self, role: Role) -> Vec<Address> {
         self.all().into_iter().filter(|address| self.role(address) == role).collect()
     }

@@ -65,12 +65,12 @@ impl Barrier {
         }
     }
 
-    /// Passes over the nodes of any later era.
+    /// Passes over the nodes of any other era.
     pub fn follow(&self, era: FollowedEra) {
         *self.followed.lock() = era;
     }
 
-    pub fn followed_era(&self) -> u64 {
+    pub fn followed_era(&self) -> Option<u64> {
         self.followed.lock().get()
     }
 
@@ -169,7 +169,7 @@ impl Barrier {
                 sleep_until(instant).await;
             }
             let answer = self.rpc.call(&node, &Ask, deadline).await.ok();
-            (answer.filter(|answer| answer.era <= self.followed_era()), node)
+            (answer.filter(|answer| self.followed.lock().heeds(answer.era)), node)
         };
         let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
         let mut to_ask = self.voters.lock().clone();
@@ -218,7 +218,9 @@ impl Barrier {
             self.rpc.cluster().is_none_or(|cluster| cluster == known.lineage.cluster)
                 && claims().all(|(address, claim)| address != *node || *claim <= known.claim)
         };
-        let known = answers.iter().filter_map(|(node, answer)| Some((node, answer.indexes[index].as_ref()?)));
+        // The node may have changed its era since they came.
+        let heeded = answers.iter().filter(|(_, answer)| self.followed.lock().heeds(answer.era));
+        let known = heeded.filter_map(|(node, answer)| Some((node, answer.indexes[index].as_ref()?)));
         let furthest = &mut self.furthest.lock()[index];
         let latest = &mut self.seen.lock().0[index];
         let (source, settled) = rule::settle(&Vec::from_iter(known.filter(counts)), latest.as_ref())

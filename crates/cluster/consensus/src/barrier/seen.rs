@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::PerIndex;
 use tidemark_wire::Address;
 
-use crate::{messages::Lineage, raft::LogId, roster::Roster};
+use crate::{era::is_of_era, messages::Lineage, raft::LogId, roster::Roster};
 
 /// Nodes store these, so a change needs a new version of their file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,14 +35,13 @@ impl SeenRoster {
 }
 
 impl SeenRosters {
-    /// The most recoveries that any index is known to have had forced.
+    /// The latest that any index is known to have had.
     pub fn era(&self) -> u64 {
         self.0.values().flatten().map(|seen| seen.lineage.era).max().unwrap_or(0)
     }
 
-    pub fn is_any_later_than(&self, other: &Self) -> bool {
-        let mut pairs = self.0.iter().filter_map(|(index, own)| own.as_ref().zip(other.0[index].as_ref()));
-        pairs.any(|(own, other)| own.is_later_than(other))
+    pub fn are_of_era(&self, era: u64) -> bool {
+        self.0.values().flatten().all(|seen| is_of_era(seen.lineage.era, era))
     }
 
     /// Whether every index has just these voters.

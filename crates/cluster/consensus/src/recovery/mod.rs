@@ -94,6 +94,7 @@ pub(crate) async fn watch_for_second_log(replica: Arc<Replica>) {
     loop {
         sleep(LISTENING_TIME).await;
         replica.check_cluster();
+        replica.check_era().await;
         if replica.roster().is_sole_voter(&replica.me) && replica.may_wrongly_vote_alone() {
             ask(&replica, &replica.contacts() | &replica.greeters()).await;
         }

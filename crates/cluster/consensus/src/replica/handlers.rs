@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::{Replica, Running, lifecycle::Order, speaking::Unheard};
 use crate::{
-    GroupId, Voter, admin,
+    Voter, admin,
     claims::Claim,
     messages::{
         Admit, AppendPart, Appended, Canvass, ChangeVoters, Confirm, Envelope, Force, Found, Lineage,
@@ -110,8 +110,6 @@ impl Request {
     }
 
     async fn running_for_leader(&self) -> Result<Running, Refusal> {
-        // A forced log makes members only of the nodes that an operator has named, or that follow it.
-        self.lineage.into_iter().for_each(|leaders| self.replica.yield_to(leaders));
         self.running().await.inspect_err(|_| {
             if self.from.is_some() {
                 self.replica.leader_heard.send_replace(self.from.clone());
@@ -206,10 +204,11 @@ impl Request {
         Ok((lineage, self.replica.commit_blank(self.deadline).await?))
     }
 
-    async fn confirm(self, Confirm { index }: Confirm) -> Result<(), Refusal> {
+    async fn confirm(self, Confirm { index }: Confirm) -> Result<bool, Refusal> {
         self.running().await?;
         self.replica.wait_until_applied(index).await;
-        self.running().await.map(drop)
+        self.running().await?;
+        Ok(self.replica.current_era().is_some())
     }
 
     async fn found(self, found: Found) -> Result<Lineage, Refusal> {
@@ -238,9 +237,6 @@ impl Request {
         admin::check_none_left_out(&host.rpc, *group, own, &force.survivors, self.deadline)
             .await
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
-        if let Some(consent) = host.consent.get().filter(|_| *group == GroupId::Map) {
-            consent(self.deadline).await?;
-        }
         let done = self.replica.order(Order::Force(force)).await;
         done.then_some(()).ok_or_else(|| not_ready("the node is stopping"))
     }
@@ -256,6 +252,7 @@ mod tests {
 
     use super::*;
     use crate::{
+        GroupId,
         raft::{Ballot, Name, Vote},
         storage::tests::Nothing,
     };

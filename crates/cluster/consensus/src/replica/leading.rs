@@ -1,6 +1,11 @@
 //! What a replica does as leader: commit, confirm, change voters and hand over.
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    future::pending,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::{
@@ -9,15 +14,16 @@ use openraft::{
     raft::ClientWriteResponse,
     rt::WatchReceiver,
 };
-use tidemark_wire::{Address, Refusal};
+use tidemark_wire::{Address, Refusal, fence::WhichEra};
 use tokio::{
-    sync::MutexGuard,
+    sync::{MutexGuard, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
 use super::Replica;
 use crate::{
     ProposeError,
+    fence::GRACE,
     messages::Confirm,
     raft::{Encoded, HEARTBEAT, LEASE, LogId, Name, Raft, Types},
     roster::Roster,
@@ -40,6 +46,9 @@ const SLOW_ROUNDS: u32 = 20;
 /// The longest that a leader which hands over stays out of elections: two leases for its last entries to cross a slow
 /// link, and two for the others to miss it and campaign.
 const STANDING_ASIDE: Duration = LEASE.saturating_mul(4);
+
+/// The nodes that have applied an entry, and whether each still follows its era.
+type Confirmations = BTreeMap<Address, bool>;
 
 type Written = Result<ClientWriteResponse<Types>, RaftError<Types, ClientWriteError<Types>>>;
 
@@ -96,13 +105,43 @@ impl Replica {
         outcome.map_err(|_| ProposeError::Unknown)?.map(drop).map_err(|_| self.not_leader())
     }
 
-    /// Returns once a quorum has applied the entry at `index`, which this replica has applied.
+    /// Returns once a quorum has applied the entry at `index`, which this replica has applied, and the log has passed
+    /// the [fence](crate::fence).
     pub async fn confirm(&self, index: u64, deadline: Instant) -> Result<(), ProposeError> {
-        let roster = self.roster();
-        self.confirm_among(roster.voters(), index, deadline, |applied| {
-            roster.is_quorum(|voter| applied.contains(voter))
-        })
-        .await
+        let (roster, fence) = (self.roster(), &self.host.fence);
+        let lineage = self.lineage();
+        let answers = watch::Sender::new(Confirmations::new());
+        let has_quorum = |so_far: &Confirmations| roster.is_quorum(|voter| so_far.contains_key(voter));
+        let all_agree = |so_far: &Confirmations| {
+            roster.halves.iter().flatten().all(|voter| so_far.get(voter) == Some(&true))
+        };
+        let shard_agrees = async {
+            if !fence.is_wary() {
+                drop(answers.subscribe().wait_for(has_quorum).await);
+                sleep(GRACE).await;
+                fence.note_late_voter();
+            }
+            let era = loop {
+                match self.current_era().filter(|_| self.lineage() == lineage) {
+                    Some(era) => break era,
+                    None => sleep(CONFIRM_RETRY_PAUSE).await,
+                }
+            };
+            fence.ask_shards(era, &WhichEra).await;
+            drop(answers.subscribe().wait_for(has_quorum).await);
+        };
+        let is_open = fence.is_open();
+        let voters_agree = self.confirm_among(roster.voters(), index, deadline, |so_far| {
+            answers.send_replace(so_far.clone());
+            has_quorum(so_far) && (is_open || all_agree(so_far))
+        });
+        tokio::select! {
+            biased;
+            outcome = voters_agree => outcome?,
+            () = shard_agrees => {}
+        }
+        // The node may have given up its log meanwhile, and the entry with it.
+        if self.lineage() == lineage { Ok(()) } else { Err(ProposeError::Unknown) }
     }
 
     async fn confirm_among(
@@ -110,33 +149,35 @@ impl Replica {
         nodes: BTreeSet<Address>,
         index: u64,
         deadline: Instant,
-        suffice: impl Fn(&BTreeSet<Address>) -> bool,
+        suffice: impl Fn(&Confirmations) -> bool,
     ) -> Result<(), ProposeError> {
         let ask = |node: Address| async move {
             if node == self.me {
                 self.wait_until_applied(index).await;
-            } else {
-                while self.send(&node, Confirm { index }, deadline).await.is_err() {
-                    sleep(CONFIRM_RETRY_PAUSE).await;
+                return (node, self.current_era().is_some());
+            }
+            loop {
+                match self.send(&node, Confirm { index }, deadline).await {
+                    Ok(is_in_era) => return (node, is_in_era),
+                    Err(_) => sleep(CONFIRM_RETRY_PAUSE).await,
                 }
             }
-            node
         };
         let mut asked: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
-        let mut applied = BTreeSet::new();
-        while !suffice(&applied) {
-            applied.insert(
-                timeout_at(deadline, asked.next()).await.ok().flatten().ok_or(ProposeError::Unknown)?,
-            );
-        }
-        Ok(())
+        let mut so_far = Confirmations::new();
+        let collect = async {
+            while !suffice(&so_far) {
+                let Some((node, is_in_era)) = asked.next().await else { return pending().await };
+                so_far.insert(node, is_in_era);
+            }
+        };
+        timeout_at(deadline, collect).await.map_err(|_| ProposeError::Unknown)
     }
 
     /// Returns once this replica may count towards confirming the entry.
     pub(super) async fn wait_until_applied(&self, index: u64) {
         let _ = self.status.subscribe().wait_for(|status| status.ready).await;
         let _ = self.storage.machine.applied_count().wait_for(|count| *count > index).await;
-        self.host.waking.until_cleared().await;
     }
 
     pub(super) async fn change_voters(
@@ -164,13 +205,14 @@ impl Replica {
         let Some(next) = current.step_towards(target) else { return Ok(false) };
         let index = current_id.as_ref().map_or(0, |log_id| log_id.index);
         // Barriers go by applied rosters. So a quorum of this one must have applied it, before the next
-        // lets a different quorum acknowledge writes.
+        // lets a different quorum acknowledge writes. This also passes the fence.
         self.confirm(index, deadline).await?;
         if next.halves.len() > 1 {
             // A joint roster can't be left without a quorum of the new half, so that must be working.
             let (newcomers, new_half) = (target - &current.voters(), Roster::of(target.clone()));
-            let work = |ready: &BTreeSet<Address>| {
-                newcomers.is_subset(ready) && new_half.is_quorum(|voter| ready.contains(voter))
+            let work = |ready: &Confirmations| {
+                newcomers.iter().all(|it| ready.contains_key(it))
+                    && new_half.is_quorum(|it| ready.contains_key(it))
             };
             let behind = |_| Refusal::NotReady("the new voters have not caught up".into());
             self.confirm_among(target.clone(), index, deadline, work).await.map_err(behind)?;

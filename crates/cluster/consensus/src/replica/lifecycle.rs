@@ -280,7 +280,6 @@ impl Replica {
             self.storage.log.save(None, |head| head.purged = own.last).await?;
         }
         self.state.lock().committed = None;
-        self.state.lock().forced = Some(tokio::time::Instant::now());
         let command = self.storage.machine.after_forced_recovery(self.group, &survivors, self.host.env.now());
         self.begin_lineage(lineage, log_id, Roster::of([self.me.clone()].into()), command).await
     }

@@ -9,18 +9,17 @@ mod speaking;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
-use futures::future::BoxFuture;
 pub(crate) use handlers::routes;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 use tidemark_core::{Allowances, Commit};
 use tidemark_env::Env;
 use tidemark_rpc::Rpc;
-use tidemark_wire::{Address, Refusal};
+use tidemark_wire::Address;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::Instant,
@@ -28,10 +27,11 @@ use tokio::{
 
 use self::lifecycle::Order;
 use crate::{
-    FollowedEra, GroupId, Mandate, Retention, Status,
+    Fence, FollowedEra, GroupId, Mandate, Retention, Status,
     barrier::{Knowledge, SeenRoster},
     claims::{Claim, Claims},
     contact::Contact,
+    era::is_of_era,
     messages::Lineage,
     parts::Arriving,
     raft::{LogId, Raft},
@@ -39,7 +39,6 @@ use crate::{
     roster::Roster,
     round_trips::RoundTrips,
     storage::Storage,
-    waking::Waking,
 };
 
 /// How long a roll call includes a node that is not known to be a member. Members call far more often.
@@ -55,7 +54,7 @@ pub(crate) struct Host {
     pub greetings: Arc<Greetings>,
     pub contact: Arc<Contact>,
     pub round_trips: Arc<RoundTrips>,
-    pub waking: Arc<Waking>,
+    pub fence: Arc<Fence>,
     pub retention: Retention,
     /// See [`crate::Voter::set_acquaintances`].
     pub acquaintances: Arc<Mutex<BTreeSet<Address>>>,
@@ -63,15 +62,11 @@ pub(crate) struct Host {
     pub possible_voters: Arc<Mutex<BTreeSet<Address>>>,
     /// A roster that a shard or a gateway has seen, and that is later than this node's disk.
     pub forgotten: Arc<Mutex<Option<SeenRoster>>>,
-    /// See [`crate::Voter::force_only_with`].
-    pub consent: Arc<OnceLock<Consent>>,
     /// See [`crate::Voter::follow`].
     pub followed: Arc<Mutex<FollowedEra>>,
     /// Whether the node serves other voters' calls yet.
     pub is_routed: watch::Sender<bool>,
 }
-
-pub(crate) type Consent = Box<dyn Fn(Instant) -> BoxFuture<'static, Result<(), Refusal>> + Send + Sync>;
 
 /// When each node last greeted this one, which shows that it can call here.
 pub(crate) type Greetings = Mutex<BTreeMap<Address, Instant>>;
@@ -104,8 +99,6 @@ struct State {
     contacts: BTreeMap<Address, Instant>,
     /// This process founded the group or forced its recovery, so its log is not an old one.
     began_lineage: bool,
-    /// When this process last had a recovery forced on it.
-    forced: Option<Instant>,
     /// A command that a living leader made after the last roll call, which shows that its log did not go back then.
     since_roll_call: Option<LogId>,
     /// Raft has run in this process, so its predecessor's farewell no longer bounds what it may forget.
@@ -135,7 +128,6 @@ impl Replica {
             committed: None,
             contacts: BTreeMap::new(),
             began_lineage: false,
-            forced: None,
             since_roll_call: None,
             has_taken_part: false,
             vouched_for: None,
@@ -177,8 +169,14 @@ impl Replica {
         self.host.round_trips.to(voter)
     }
 
-    pub fn forced(&self) -> Option<Instant> {
-        self.state.lock().forced
+    fn followed_era(&self) -> Option<u64> {
+        self.host.followed.lock().get()
+    }
+
+    /// The era that the node follows, if this replica's log is of that.
+    fn current_era(&self) -> Option<u64> {
+        let lineage = self.lineage()?;
+        self.followed_era().filter(|era| is_of_era(lineage.era, *era))
     }
 
     pub fn has_taken_part(&self) -> bool {

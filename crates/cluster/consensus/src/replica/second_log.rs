@@ -10,7 +10,9 @@ use super::{CONTACT_MEMORY, Replica, lifecycle::Order};
 use crate::{
     admin,
     barrier::SeenRoster,
+    era::is_of_era,
     messages::{Lineage, RollCall},
+    raft::LEASE,
     recovery::Holding,
     roster::Roster,
 };
@@ -111,28 +113,35 @@ impl Replica {
         Ok(())
     }
 
-    /// Stops Raft and keeps the log, if a fellow voter has been forced. Either log may be the wanted one, so both can't go on.
-    pub fn stop_if_superseded(&self, other: Lineage) {
-        if self.running().is_some() && self.lineage().is_some_and(|own| other.supersedes(own)) {
-            let _ = self.orders.try_send((Order::Recover, oneshot::channel().0));
-        }
-    }
-
-    /// As [`Self::yield_to`], if this node follows that history.
+    /// Gives up this replica's history if `other` has replaced it. Only the node's own era does that, since any other
+    /// may have been forced by mistake.
     pub fn note_lineage(&self, other: Lineage) {
-        if other.era <= self.host.followed.lock().get() {
-            self.yield_to(other);
-        }
-    }
-
-    /// Gives up this replica's history if another node's has superseded it.
-    pub(super) fn yield_to(&self, other: Lineage) {
-        let is_superseded = |own: Option<Lineage>| own.is_some_and(|own| other.supersedes(own));
-        if is_superseded(self.lineage())
+        let followed = self.followed_era();
+        let is_replaced = |own: Option<Lineage>| {
+            own.is_some_and(|own| match followed {
+                None => other.supersedes(own),
+                Some(era) if is_of_era(own.era, era) => other.supersedes(own) && other.era <= era,
+                Some(era) => other.cluster == own.cluster && is_of_era(other.era, era),
+            })
+        };
+        if is_replaced(self.lineage())
             && let own = self.holding()
-            && is_superseded(own.lineage)
+            && is_replaced(own.lineage)
         {
             self.give_up(&own, "a recovery was forced");
+        }
+    }
+
+    /// Looks for the group's leader, if the node has left this replica's era. No leader calls a node that stays a spare.
+    pub async fn check_era(&self) {
+        if self.lineage().zip(self.followed_era()).is_some_and(|(own, era)| !is_of_era(own.era, era)) {
+            let (nodes, deadline) = (self.host.acquaintances.lock().clone(), Instant::now() + LEASE);
+            let answers = admin::ask_all(&self.host.rpc, self.group, &nodes, deadline, |_| false).await;
+            answers
+                .values()
+                .filter(|it| it.leading)
+                .flat_map(|it| it.lineage)
+                .for_each(|it| self.note_lineage(it));
         }
     }
 

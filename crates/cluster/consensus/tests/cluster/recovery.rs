@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tidemark_consensus::{AdminError, ForcedRecovery, StateMachine, Status, create};
+use tidemark_consensus::{AdminError, ForcedRecovery, StateMachine, Status, create, new_era};
 use tidemark_env::Disk;
 use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
@@ -15,7 +15,13 @@ async fn force_recovery(
     survivors: &BTreeSet<Address>,
     deadline: Instant,
 ) -> Result<(), AdminError> {
-    ForcedRecovery::begin(rpc, survivors, deadline).await?.finish(deadline).await
+    let mut recovery = ForcedRecovery::survey(rpc, survivors, deadline).await?;
+    if recovery.working_era().is_some() {
+        return Err(AdminError::Healthy);
+    }
+    recovery.check_none_left_out()?;
+    recovery.begin(new_era(recovery.highest_era(), Default::default(), 0), deadline).await?;
+    recovery.finish(deadline).await
 }
 
 #[derive(Clone, Copy, Debug)]

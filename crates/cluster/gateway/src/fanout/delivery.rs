@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use tidemark_core::Commits;
-use tidemark_rpc::{CallError, LinkError, Parts, Rpc};
+use tidemark_rpc::{CallError, LinkError, Parts};
 use tidemark_wire::{
     Link, Refusal,
     shard::{Addressed, ShardCall, Slice},
@@ -69,14 +69,14 @@ struct Method {
     send: SendBatch,
 }
 
-type SendBatch = fn(&Rpc, &Replica, Vec<Bytes>, Duration, Instant) -> Result<Parts<Slice>, CallError>;
+type SendBatch = fn(&Shards, &Replica, Vec<Bytes>, Duration, Instant) -> Result<Parts<Slice>, CallError>;
 
 impl Errand {
     /// `call` is an encoded `Guarded<C>`.
     pub fn new<C: ShardCall>(partition: u16, at: Commits, call: Bytes, deadline: Instant) -> (Self, Awaited) {
-        let send: SendBatch = |rpc, replica, calls, patience, deadline| {
-            let batch = Addressed::<C>::new(replica.slots, calls).with_patience(patience);
-            rpc.call_in_parts(&replica.address, &batch, deadline)
+        let send: SendBatch = |shards, replica, calls, patience, deadline| {
+            let batch = Addressed::<C>::new(replica.slots, calls).with_patience(patience).in_era(shards.era);
+            shards.rpc.call_in_parts(&replica.address, &batch, deadline)
         };
         let (method, (answer, answered)) =
             (Method { number: C::METHOD, link: C::LINK, send }, oneshot::channel());
@@ -383,7 +383,7 @@ impl Delivery {
         };
         let (replica, calls) =
             (self.replicas[partition][place].clone(), errands().map(|errand| errand.call.clone()));
-        match (method.send)(&self.shards.rpc, &replica, calls.collect(), self.pace, deadline) {
+        match (method.send)(&self.shards, &replica, calls.collect(), self.pace, deadline) {
             Ok(slices) => {
                 replica.note_sent(numbers.len());
                 let (link, owed, sent) =

@@ -41,6 +41,8 @@ const DOWN_POLL_GAP: Duration = Duration::from_millis(100);
 pub struct Shards {
     pub(super) env: Env,
     pub(super) rpc: Rpc,
+    /// Shards of any other refuse to read.
+    pub(super) era: Option<u64>,
     pub(super) hedges: HedgeBudget,
     pub(super) metrics: Arc<Metrics>,
     /// Those of the partitioning that this gateway uses.
@@ -61,10 +63,17 @@ impl Drop for Follower {
 }
 
 impl Shards {
-    pub fn start(env: Env, rpc: Rpc, partitioning: Partitioning, metrics: Arc<Metrics>) -> Arc<Self> {
+    pub fn start(
+        env: Env,
+        rpc: Rpc,
+        era: Option<u64>,
+        partitioning: Partitioning,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
         let shards = Arc::new(Self {
             env,
             rpc,
+            era,
             replicas: Arc::new(ArcSwap::from_pointee(vec![Vec::new(); partitioning.count().into()])),
             followers: Mutex::default(),
             codebooks: Arc::default(),

@@ -110,8 +110,13 @@ impl Partition {
             models: None,
         };
         let env = testbed.env("gateway:1");
-        let shards =
-            Shards::start(env.clone(), Rpc::new(env), Partitioning { initial: 1, factor: 1 }, Arc::default());
+        let shards = Shards::start(
+            env.clone(),
+            Rpc::new(env),
+            None,
+            Partitioning { initial: 1, factor: 1 },
+            Arc::default(),
+        );
         shards.follow(
             &ClusterMap {
                 cluster: 1,

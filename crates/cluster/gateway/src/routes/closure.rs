@@ -101,12 +101,11 @@ async fn wait_for_handovers(Services { rpc, map, keeper, .. }: &Services) -> Res
     let began = Instant::now();
     loop {
         let map = map.borrow().clone();
-        let mut waiting = keeper.awaiting_adoption(Instant::now() + READ_TIMEOUT).await;
-        waiting.retain(|node| map.member(node).is_some_and(|it| it.role == Role::Shard));
+        let waiting = keeper.shards_awaiting_adoption(Instant::now() + READ_TIMEOUT).await;
         if !waiting.is_empty() {
             return Err(unavailable(format!(
                 "these shards may hold lost seals, which they can give back only after `tidemark admin adopt`: {}",
-                Vec::from_iter(waiting).join(", ")
+                waiting.join(", ")
             )));
         }
         let may_owe = async |shard: &Member| {

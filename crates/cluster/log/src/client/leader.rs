@@ -10,6 +10,7 @@ use tidemark_rpc::Detoured;
 use tidemark_wire::{
     Address, Call, Refusal,
     log::{Action, Decision, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
+    map::{Member, NodeState, Role},
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -167,9 +168,18 @@ impl LogClient {
                 Refusal::DeadlinePassed
             }
             Ok(Err(rejection)) => return Err(rejection.into()),
+            Err(_) if in_doubt && self.lacks_witnesses() => Refusal::InDoubt(
+                "a write needs every voter or any one shard, and a voter and all shards are down; start one of them".into(),
+            ),
             Err(refusal) => refusal,
         };
         Err(if in_doubt { LogError::Unknown(refusal) } else { LogError::NotSaved(refusal) })
+    }
+
+    /// Whether the map shows that the log can't pass the [fence](tidemark_consensus::Fence).
+    fn lacks_witnesses(&self) -> bool {
+        let (map, is_down) = (self.map(), |node: &Member| node.state == NodeState::Down);
+        map.members.iter().any(|node| node.voter && is_down(node)) && map.with_role(Role::Shard).all(is_down)
     }
 
     /// What the index's leader must have. An old mandate will do if the voters are slow to give a new one.

@@ -65,7 +65,7 @@ impl LogClient {
     }
 
     fn records_after(&self, index: Index, after: Commit) -> GetRecords {
-        GetRecords { index, after, era: self.barrier.followed_era() }
+        GetRecords { index, after, era: self.barrier.followed_era().unwrap_or(u64::MAX) }
     }
 
     pub async fn pass_barrier(&self, deadline: Instant) -> Result<Arc<Passed>, Refusal> {

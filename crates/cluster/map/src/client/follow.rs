@@ -57,7 +57,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
         };
         was_answered = reply.is_some();
         let leader_version = *shared.leader_version.borrow();
-        let era = shared.era.get();
+        let era = shared.era.followed.get().unwrap_or_default();
         // A seed may lead a forced log of its own.
         let reply = reply.filter(|update| update.as_ref().is_none_or(|update| update.era == era));
         match reply {
@@ -127,6 +127,7 @@ async fn publish(
     let voters =
         map.members.iter().filter(|member| member.voter).map(|member| member.address.clone()).collect();
     let membership = Membership { cluster: map.cluster, role: shared.me.role, voters };
+    shared.forced_voters.lock().clear();
     let previous = shared.membership.lock().replace(membership.clone());
     if previous.as_ref() != Some(&membership)
         && let Err(error) = membership.save(&shared.env).await

@@ -1,5 +1,6 @@
 //! A node's side of the map: it reports to the leader, and follows the map from any voter.
 
+mod era;
 mod follow;
 mod heartbeat;
 mod membership;
@@ -12,15 +13,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_consensus::{Barrier, FollowedEra};
-use tidemark_core::Timestamp;
+use tidemark_consensus::{Barrier, FollowedEra, KnownShards, SeenRosters};
 use tidemark_env::{Env, state_file::StateFileError};
 use tidemark_rpc::{LinkError, Router, Rpc};
 use tidemark_wire::{
     Address,
     map::{
-        Claim, ClusterMap, GetCallers, GetVitals, Identity, NodeAction, Report, Role, TrimPoint, Vitals,
-        WhichEra, WhichStart,
+        Callers, Claim, ClusterMap, GetCallers, GetVitals, Identity, NodeAction, Report, Role, TrimPoint,
+        Vitals, WhichStart,
     },
 };
 use tokio::{
@@ -28,7 +28,8 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{AdminError, keeper::strangers::CALLS_WITHIN};
+use crate::{AdminError, CALLS_WITHIN};
+use era::Era;
 use membership::Membership;
 use witness::Witness;
 
@@ -80,12 +81,15 @@ struct Shared {
     trim_point: watch::Sender<TrimPoint>,
     /// The version of the leader's map at the last heartbeat, if that was answered.
     leader_version: watch::Sender<Option<u64>>,
-    /// The era of the last leader that answered, and before that the latest which the node had seen.
-    era: FollowedEra,
-    /// That leader. It may be a voter that this node has not heard of yet.
+    era: Era,
+    /// False until a log node has opened its files, which may have to tell its era.
+    is_open: watch::Sender<bool>,
+    /// The last leader that answered. It may be a voter that this node has not heard of yet.
     leader: Mutex<Option<Address>>,
-    /// See [`tidemark_wire::map::Allegiance::last_served`].
-    last_served: Mutex<Option<Timestamp>>,
+    /// When that was, or else when the node started.
+    answered: Mutex<Instant>,
+    /// The voters that a recovery has named, until the node has their map.
+    forced_voters: Mutex<Vec<Address>>,
     /// Why a leader last turned the node away, and when, unless one has answered since.
     turned_away: Mutex<Option<(String, Instant)>>,
     /// The node was draining when it last ran.
@@ -107,22 +111,23 @@ impl MapClient {
             }
         }
         let claim = if me.role == Role::Shard { Claim::Undecided } else { Claim::Nothing };
-        let (seen_rosters, era) = witness::load(&env).await;
-        let was_draining = me.role == Role::Log && notes::load(&env, notes::DRAINING).await;
-        let last_served = match me.role {
-            Role::Log => None,
-            Role::Shard => Some(notes::load(&env, notes::SERVED).await),
-            Role::Gateway => Some(Timestamp::default()),
-        };
+        let (seen_rosters, era) = tokio::join!(notes::load(&env, notes::VOTERS), Era::load(&env));
+        let seen_rosters: SeenRosters = seen_rosters.unwrap_or_default();
+        if membership.is_some() && me.role != Role::Log {
+            era.assume(seen_rosters.era());
+        }
+        let was_draining = me.role == Role::Log && notes::load(&env, notes::DRAINING).await == Some(true);
         let shared = Arc::new(Shared {
             start: env.random(),
             acquaintances: Mutex::default(),
             membership: Mutex::new(membership),
             remnants,
-            witness: Witness::new(&rpc, &seen_rosters, era.clone()),
+            witness: Witness::new(&rpc, &seen_rosters, era.followed.clone()),
             era,
             was_draining,
-            last_served: Mutex::new(last_served),
+            is_open: watch::Sender::new(me.role != Role::Log),
+            answered: Mutex::new(Instant::now()),
+            forced_voters: Mutex::default(),
             joined: watch::Sender::new(None),
             report: Mutex::new(Report { claim, ..Report::default() }),
             report_now: Notify::new(),
@@ -137,10 +142,11 @@ impl MapClient {
             seeds,
         });
         let client = Self(shared.clone());
-        match shared.me.role {
-            Role::Log => drop(env.spawn(notes::keep_draining(client.clone()))),
-            Role::Shard => drop(env.spawn(notes::keep_served(client.clone()))),
-            Role::Gateway => {}
+        if shared.me.role == Role::Log {
+            env.spawn(notes::keep_draining(client.clone()));
+        }
+        if shared.me.role != Role::Gateway {
+            env.spawn(era::keep_shards(client.clone()));
         }
         if shared.me.role != Role::Log {
             let shared = shared.clone();
@@ -157,13 +163,11 @@ impl MapClient {
         Ok(client)
     }
 
-    /// Lets the leader call back. Until it has, a shard's checkpoints do not count.
+    /// Serves the fence, and lets the leader call back. Until it has, a shard's checkpoints do not count.
     pub fn routes(&self, router: &Router) {
         let start = self.0.start;
         router.route(move |_: WhichStart, _| std::future::ready(Ok(start)));
-        let shared = self.0.clone();
-        router
-            .route(move |_: WhichEra, _| std::future::ready(Ok(shared.era.get().max(shared.witness.era()))));
+        era::routes(&self.0, router);
     }
 
     /// Waits until the cluster exists and its map lists this node. A shard's partition can change later.
@@ -205,8 +209,18 @@ impl MapClient {
 
     /// The nodes that the map's leader turns away until an operator adopts them, or none if it does not answer.
     pub async fn awaiting_adoption(&self, deadline: Instant) -> BTreeSet<Address> {
-        let Some(leader) = self.0.leader.lock().clone() else { return BTreeSet::new() };
-        self.0.rpc.call(&leader, &GetCallers, deadline).await.unwrap_or_default().awaiting_adoption
+        self.callers(deadline).await.awaiting_adoption.into_keys().collect()
+    }
+
+    /// The shards among those, which the map may lack.
+    pub async fn shards_awaiting_adoption(&self, deadline: Instant) -> Vec<Address> {
+        let waiting = self.callers(deadline).await.awaiting_adoption.into_iter();
+        waiting.filter(|(_, role)| *role == Role::Shard).map(|(shard, _)| shard).collect()
+    }
+
+    async fn callers(&self, deadline: Instant) -> Callers {
+        let Some(leader) = self.0.leader.lock().clone() else { return Callers::default() };
+        self.0.rpc.call(&leader, &GetCallers, deadline).await.unwrap_or_default()
     }
 
     /// What the node says of itself now. The map can be behind this, and stays behind while it has no leader.
@@ -230,24 +244,31 @@ impl MapClient {
         last.as_ref().filter(|(_, when)| when.elapsed() < CALLS_WITHIN).map(|(reason, _)| reason.clone())
     }
 
-    /// Returns once the node has, or no longer has, followed forced recoveries that the working log has lost.
-    pub async fn until_doubting(&self, doubts: bool) {
-        let _ = self.0.witness.doubted.subscribe().wait_for(|voters| voters.is_empty() != doubts).await;
-    }
-
     /// Has one of this node's barriers recall the rosters that the node has seen, and forget them when it does.
     pub fn add_barrier(&self, barrier: Barrier) {
         barrier.follow(self.followed_era());
         self.0.witness.add_barrier(barrier);
     }
 
-    /// A log node calls this with the time of the last commit in its files, once it has opened them.
-    pub fn note_served(&self, time: Timestamp) {
-        self.0.last_served.lock().get_or_insert(time);
+    pub fn followed_era(&self) -> FollowedEra {
+        self.0.era.followed.clone()
     }
 
-    pub fn followed_era(&self) -> FollowedEra {
-        self.0.era.clone()
+    /// Returns once the node follows another era than this.
+    pub async fn until_era_is_not(&self, era: Option<u64>) {
+        let _ = self.0.era.changed.subscribe().wait_for(|()| self.0.era.followed.get() != era).await;
+    }
+
+    /// Lets a log node send heartbeats, once it has opened its log of the map. `era` is that log's, if it has one.
+    pub(crate) fn note_opened(&self, era: Option<u64>) {
+        if let Some(era) = era.filter(|_| self.0.membership.lock().is_some()) {
+            self.0.era.assume(era);
+        }
+        self.0.is_open.send_replace(true);
+    }
+
+    pub(crate) fn listed_shards(&self) -> KnownShards {
+        self.0.era.listed_shards()
     }
 
     pub fn identity(&self) -> &Identity {
@@ -270,20 +291,6 @@ impl MapClient {
     /// Names more log nodes to ask if the voters don't answer. An old disk's voters and seeds may be just this node.
     pub(crate) fn set_acquaintances(&self, nodes: BTreeSet<Address>) {
         *self.0.acquaintances.lock() = nodes;
-    }
-
-    /// Whether this log node's last map had it, but not as a voter. A voter that has a new address was on no map.
-    pub(crate) fn is_known_spare(&self) -> bool {
-        let Shared { me, membership, acquaintances, .. } = &*self.0;
-        let was_listed = self.0.has_joined() || acquaintances.lock().contains(&me.address);
-        was_listed && membership.lock().as_ref().is_some_and(|saved| !saved.voters.contains(&me.address))
-    }
-
-    /// The voters that this log node's folder names, if the folder was last used at another address.
-    pub(crate) fn voters_before_a_move(&self) -> Vec<Address> {
-        let known = self.0.acquaintances.lock();
-        let has_moved = !known.is_empty() && !known.contains(&self.0.me.address);
-        if has_moved { self.0.saved_voters() } else { Vec::new() }
     }
 
     /// Any one of the voters, if this node has joined and is not among them.
@@ -324,7 +331,11 @@ impl Shared {
 
     /// Until it has joined, a node tries the seeds as well as the voters it remembers: either may be outdated.
     fn log_nodes(&self) -> Vec<Address> {
-        let mut nodes = self.saved_voters();
+        let mut nodes = self.forced_voters.lock().clone();
+        if !nodes.is_empty() {
+            return nodes;
+        }
+        nodes = self.saved_voters();
         if nodes.is_empty() || !self.has_joined() {
             nodes.extend(self.seeds.iter().cloned());
             nodes.sort();

@@ -1,35 +1,25 @@
 //! What a node notes in its folder for its next start, since no map would tell it.
 
-use std::time::Duration;
-
 use serde::{Serialize, de::DeserializeOwned};
-use tidemark_env::{Disk, Env, Lane, state_file};
-use tidemark_wire::map::NodeState;
-use tokio::time::sleep;
+use tidemark_env::{Env, Lane, state_file};
 
 use super::{MapClient, Shared};
 
 /// Whether a log node is draining. One that is stopped leaves the map.
 pub(super) const DRAINING: &str = "draining";
-/// A shard's [`tidemark_wire::map::Allegiance::last_served`].
-pub(super) const SERVED: &str = "last-served";
 /// The rosters that a shard or gateway [has seen](super::witness).
 pub(super) const VOTERS: &str = "voters";
-/// The era that a shard or gateway follows. It is saved first, so that a node which was adopted stays so.
+/// The [era](super::era) that the node follows.
 pub(super) const ERA: &str = "era";
+/// The shards that a shard or log node would tell a recovery of.
+pub(super) const SHARDS: &str = "shards";
 const VERSION: u32 = 1;
 
-const SERVED_INTERVAL: Duration = Duration::from_secs(2);
-
-pub(super) async fn load<T: DeserializeOwned + Default + Send + 'static>(env: &Env, path: &'static str) -> T {
+pub(super) async fn load<T: DeserializeOwned + Send + 'static>(env: &Env, path: &'static str) -> Option<T> {
     let disk = env.disk();
-    env.run(Lane::Raft, move || read(&*disk, path)).await
-}
-
-pub(super) fn read<T: DeserializeOwned + Default>(disk: &dyn Disk, path: &str) -> T {
-    state_file::load(disk, path, VERSION)
+    let loaded = env.run(Lane::Raft, move || state_file::load(&*disk, path, VERSION)).await;
+    loaded
         .inspect_err(|error| tracing::warn!(%error, path, "the node goes on without a note of its last run"))
-        .unwrap_or_default()
         .unwrap_or_default()
 }
 
@@ -51,23 +41,5 @@ pub(super) async fn keep_draining(client: MapClient) {
         if map.changed().await.is_err() {
             return;
         }
-    }
-}
-
-/// It writes only while a voter is down, since only such a one can have been forced by mistake.
-pub(super) async fn keep_served(client: MapClient) {
-    let Shared { env, last_served, .. } = &*client.0;
-    let Ok(mut map) = client.map().await else { return };
-    let mut saved = None;
-    while map
-        .wait_for(|map| map.members.iter().any(|it| it.voter && it.state == NodeState::Down))
-        .await
-        .is_ok()
-    {
-        let served = *last_served.lock();
-        if served != saved && save(env, SERVED, served.unwrap_or_default()).await {
-            saved = served;
-        }
-        sleep(SERVED_INTERVAL).await;
     }
 }

@@ -34,7 +34,6 @@ async fn follow(env: Env, voter: Voter, client: MapClient, mut saved: BTreeSet<A
     loop {
         let logs = Vec::from_iter(map.borrow_and_update().with_role(Role::Log).cloned());
         voter.set_acquaintances(logs.iter().map(|node| node.address.clone()).collect());
-        voter.set_shards(map.borrow().with_role(Role::Shard).map(|node| node.address.clone()).collect());
         // A spare that is down or drained must not hold up a sole voter's next start.
         let possible_voters =
             logs.into_iter().filter(|node| node.voter || (node.state != NodeState::Down && !node.draining));

@@ -46,12 +46,14 @@ impl Keeper {
                 _ = self.keep_time() => {}
                 _ = self.decide_in_rounds() => {}
                 _ = self.change_voters() => {}
+                _ = self.let_in_newcomers() => {}
+                _ = self.watch_for_recovery() => {}
             }
             *self.term.lock() = None;
         }
     }
 
-    fn with_term<T>(&self, action: impl FnOnce(&mut Term) -> T) -> T {
+    pub(super) fn with_term<T>(&self, action: impl FnOnce(&mut Term) -> T) -> T {
         action(self.term.lock().as_mut().expect("the leader's work ends before its term is cleared"))
     }
 

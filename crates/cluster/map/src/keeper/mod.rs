@@ -1,10 +1,9 @@
 //! The map's side of a log node: every voter serves the map, and the leader also hears heartbeats and decides.
 
 mod acquaintances;
+mod admission;
 mod callbacks;
 mod leader;
-mod seekers;
-pub(crate) mod strangers;
 mod veterans;
 
 use std::{
@@ -14,15 +13,15 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_consensus::{Group, GroupId, OpenError, Voter, find_earlier_log};
+use tidemark_consensus::{Group, GroupId, OpenError, Voter};
 use tidemark_core::Commits;
 use tidemark_env::Env;
 use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
     Address, Refusal,
     map::{
-        Administer, Adopt, Callers, FindEarlierLog, GetCallers, GetVitals, Heartbeat, HeartbeatReply,
-        InitCluster, InitOutcome, MapUpdate, Role, SetVoterCount, Vitals, WatchMap, WhichStart,
+        Administer, Adopt, Callers, GetCallers, GetVitals, Heartbeat, HeartbeatReply, InitCluster,
+        InitOutcome, MapUpdate, Role, SetVoterCount, Vitals, WatchMap, WhichStart,
     },
     receipts::{CompleteRing, ReceiptKey},
     splits::{BeginSplit, CancelSplit},
@@ -33,10 +32,9 @@ use crate::{
     MapClient, admin, plan,
     roster::{Change, Command, History, MapState, Roster},
 };
+use admission::{Admission, Log};
 use callbacks::{Callbacks, Standing};
 use leader::Term;
-use seekers::Seekers;
-use strangers::{Rivalry, SEARCH_TIME, Strangers};
 use veterans::Veterans;
 
 pub struct Keeper {
@@ -44,8 +42,7 @@ pub struct Keeper {
     group: Group<MapState>,
     client: MapClient,
     callbacks: Callbacks,
-    seekers: Seekers,
-    strangers: Strangers,
+    admission: Mutex<Admission>,
     veterans: Mutex<Veterans>,
     /// See [`Callers::commits`].
     commits: Mutex<Commits>,
@@ -55,21 +52,24 @@ pub struct Keeper {
 
 impl Keeper {
     /// Hosts the map's group on `voter`, and serves the map's calls.
-    pub async fn start(env: &Env, router: &Router, voter: Voter, client: MapClient) -> Result<(), OpenError> {
+    pub async fn start(
+        env: &Env,
+        router: &Router,
+        voter: Voter,
+        client: MapClient,
+    ) -> Result<Arc<Self>, OpenError> {
         voter.follow(client.followed_era());
+        voter.fence().set_shards(client.listed_shards());
         acquaintances::start(env, voter.clone(), client.clone()).await;
-        let seekers = Seekers::new();
-        seekers.guard(&voter, client.clone());
         let group = voter.host(GroupId::Map, MapState::default()).await?;
+        client.note_opened(voter.cluster().map(|_| group.era()));
         let callbacks = Callbacks::new(env.clone(), client.clone());
-        let strangers = Strangers::new(client.voters_before_a_move());
         let keeper = Arc::new(Self {
             voter,
             group,
             client,
             callbacks,
-            seekers,
-            strangers,
+            admission: Mutex::default(),
             veterans: Mutex::default(),
             commits: Mutex::default(),
             term: Mutex::default(),
@@ -78,7 +78,6 @@ impl Keeper {
         keeper.route(router, |keeper, _: GetVitals, _| async move { keeper.vitals() });
         keeper.route(router, |keeper, _: Adopt, _| async move { keeper.adopt() });
         keeper.route(router, |keeper, _: GetCallers, _| async move { Ok(keeper.callers()) });
-        keeper.route(router, Self::find_earlier_log);
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
         keeper.route(router, Self::administer);
@@ -89,9 +88,14 @@ impl Keeper {
         let rpc = keeper.client.rpc();
         router.pass_on::<Heartbeat>(rpc).pass_on::<WhichStart>(rpc).pass_on::<CompleteRing>(rpc);
         router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc).pass_on::<Adopt>(rpc);
-        router.pass_on::<FindEarlierLog>(rpc).pass_on::<BeginSplit>(rpc).pass_on::<CancelSplit>(rpc);
-        env.spawn(keeper.lead());
-        Ok(())
+        router.pass_on::<BeginSplit>(rpc).pass_on::<CancelSplit>(rpc);
+        env.spawn(keeper.clone().lead());
+        Ok(keeper)
+    }
+
+    /// Whether this node leads, and has for some seconds turned away a shard of another era.
+    pub fn keeps_shard_waiting(&self) -> bool {
+        self.check_leading().is_ok() && self.admission.lock().keeps_shard_waiting(self.group.era())
     }
 
     fn route<C, F>(self: &Arc<Self>, router: &Router, handler: fn(Arc<Self>, C, Context) -> F)
@@ -150,20 +154,28 @@ impl Keeper {
         for address in &change.forgotten {
             tracing::info!(%address, "forgetting a node");
         }
-        Ok(self.group.propose(&Command::Change(change), deadline).await?)
+        // It passes no fence, so that the map shows what is down while a voter and every shard are.
+        Ok(self.group.commit(&Command::Change(change), deadline).await?.0)
     }
 
     fn hear(&self, mut heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
-        self.seekers.note(&heartbeat);
         self.note_commits(heartbeat.allegiance.commits);
-        self.strangers.note_seeker(&heartbeat, &self.client.identity().address);
+        self.admission.lock().note(&heartbeat);
         self.check_leading()?;
         let era = self.group.era();
         let (me, voters) = (&self.client.identity().address, self.group.status().borrow().voters.clone());
         if voters.len() == 1 && self.read(|it| self.veterans.lock().must_wait(&heartbeat, me, &it.roster))? {
-            return Err(self.strangers.turn_away(&heartbeat.identity.address, veterans::REASON.into()));
+            return Err(self
+                .admission
+                .lock()
+                .turn_away(&heartbeat.identity.address, veterans::REASON.into()));
         }
-        self.strangers.check(&heartbeat, me, era, &voters, || self.rivalry())?;
+        self.read(|history| {
+            let term = self.term.lock();
+            let is_following =
+                &|node: &Address| term.as_ref().is_some_and(|it| it.seen.report(node).is_some());
+            self.admission.lock().check(&heartbeat, Log { era, history, is_following })
+        })??;
         let (version, started_by) = self.read(|history| {
             (history.version, plan::started_by(&heartbeat, &history.roster, history.version))
         })?;
@@ -189,20 +201,6 @@ impl Keeper {
         Ok(HeartbeatReply { version, era, trim_point: term.trim_point })
     }
 
-    fn rivalry(&self) -> Rivalry {
-        let (following, forced_here) = (self.callers().following, self.group.forced());
-        let rivalry = self.read(|history| {
-            let mut gateways = history.roster.members().filter(|it| it.role == Role::Gateway);
-            Rivalry {
-                rivals: history.left_out.difference(&following).cloned().collect(),
-                forced_at: history.forced_at,
-                forced_here,
-                has_gateway: gateways.any(|it| following.contains(&it.address)),
-            }
-        });
-        rivalry.unwrap_or_default()
-    }
-
     fn note_commits(&self, seen: Commits) {
         let mut commits = self.commits.lock();
         *commits = commits.merge(seen);
@@ -210,10 +208,11 @@ impl Keeper {
 
     fn callers(&self) -> Callers {
         let (era, term) = (self.group.era(), self.term.lock());
-        let heard = term.iter().flat_map(|term| term.seen.recent()).filter(|it| it.allegiance.era >= era);
+        let heard =
+            term.iter().flat_map(|term| term.seen.recent()).filter(|it| it.allegiance.era == Some(era));
         Callers {
             following: heard.map(|heartbeat| heartbeat.identity.address.clone()).collect(),
-            awaiting_adoption: self.strangers.awaiting_adoption(),
+            awaiting_adoption: self.admission.lock().awaiting_adoption(era),
             commits: *self.commits.lock(),
         }
     }
@@ -221,16 +220,7 @@ impl Keeper {
     fn adopt(&self) -> Result<BTreeSet<Address>, Refusal> {
         self.check_leading()?;
         self.veterans.lock().have_spoken = true;
-        Ok(self.strangers.adopt())
-    }
-
-    async fn find_earlier_log(
-        self: Arc<Self>,
-        FindEarlierLog { mut nodes, era }: FindEarlierLog,
-        _: Context,
-    ) -> Result<Option<BTreeSet<Address>>, Refusal> {
-        nodes.insert(self.client.identity().address.clone());
-        Ok(find_earlier_log(self.client.rpc(), nodes, era, Instant::now() + SEARCH_TIME).await)
+        self.admission.lock().adopt(self.group.era())
     }
 
     fn vitals(&self) -> Result<BTreeMap<Address, Vitals>, Refusal> {
@@ -266,7 +256,7 @@ impl Keeper {
     async fn init(self: Arc<Self>, request: InitCluster, context: Context) -> Result<InitOutcome, Refusal> {
         admin::check_settings(&request.settings).map_err(Refusal::Invalid)?;
         self.check_leading()?;
-        if self.group.propose(&Command::Init(request), context.deadline).await? {
+        if self.group.commit(&Command::Init(request), context.deadline).await?.0 {
             return Ok(InitOutcome::Created);
         }
         self.read(|history| InitOutcome::AlreadyExists(history.roster.settings.clone()))

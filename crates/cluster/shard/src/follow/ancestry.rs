@@ -7,15 +7,14 @@
 //! commits which the log counts as kept is a *stray*. It does not serve, report a checkpoint or offer a basis. It hands over
 //! and copies a peer, or else waits for a recovery that counts those commits as lost, and so tells the admin of them.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, Index, Partition, PerIndex, WholeThrough};
 use tidemark_env::state_file::{self, StateFileError};
-use tidemark_log::LogClient;
 use tidemark_store::{FOLDER, RECOVERIES_FILE, StoreError};
 use tidemark_wire::recovery::{Lack, Recoveries};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::source::recoveries_by;
 use crate::{
@@ -26,8 +25,6 @@ use crate::{
 const VERSION: u32 = 1;
 /// The log sends nothing to a replica that is ahead of it. Any other gets several commits a second.
 const SILENCE: Duration = Duration::from_secs(4);
-const CLOSING_TIME: Duration = Duration::from_secs(2);
-const CLOSING_PAUSE: Duration = Duration::from_millis(250);
 
 /// A recovery that a store has passed. Part of the stored format.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -190,21 +187,6 @@ pub(crate) async fn watch(shard: &Shard, replica: &Replica) -> Ended {
         {
             return stray;
         }
-    }
-}
-
-/// Closes the cluster whenever this shard has followed more recoveries than the log has had. It may have the last record of
-/// deletes, and can't hand those over until an operator has adopted it.
-pub(crate) async fn close_while_unadopted(shard: Arc<Shard>) {
-    loop {
-        shard.membership.until_doubting(true).await;
-        tracing::error!("this shard followed forced recoveries that the log has lost; closing the cluster");
-        // The shard's own client takes that log for an old disk.
-        let log = LogClient::new(shard.env.clone(), shard.rpc.clone(), shard.map.clone());
-        while log.close(Instant::now() + CLOSING_TIME).await.is_err() {
-            sleep(CLOSING_PAUSE).await;
-        }
-        shard.membership.until_doubting(false).await;
     }
 }
 

@@ -83,6 +83,10 @@ async fn answer<C: ShardCall>(
     deadline: Instant,
     slices: PartSender<Addressed<C>>,
 ) -> Result<Slice, Refusal> {
+    // Voters that a recovery has replaced may still pass their gateway's barriers, without the seals since.
+    if batch.era.is_some_and(|era| !shard.membership.followed_era().heeds(era)) {
+        return Err(Refusal::NotReady("a forced recovery lies between this gateway and the shard".into()));
+    }
     let (replica, arrived) = (&shard.holding(batch.slots)?, Instant::now());
     let (mut behind, mut unanswered) = (batch.calls.len(), batch.calls.len());
     let checks = (0..=u16::MAX).zip(batch.calls).map(|(place, call)| async move {

@@ -39,9 +39,9 @@ pub enum Command {
         #[command(flatten)]
         caller: CallerArgs,
     },
-    /// After a recovery that was forced on former voters, let the nodes that have returned since follow them
+    /// Let the nodes that have missed a forced recovery follow the log nodes in --join
     ///
-    /// Those nodes give up the log that they had, so run this only if its voters are lost for good.
+    /// `tidemark status` names them. They give up the log that they had, so run this only if its voters are lost for good.
     Adopt {
         #[command(flatten)]
         caller: CallerArgs,
@@ -51,6 +51,10 @@ pub enum Command {
         /// Confirms that writes which only the lost nodes had are gone, deletes among them
         #[arg(long)]
         accept_data_loss: bool,
+        /// The shards that are switched off, joined by commas. Every other must answer. One that is named here and runs all
+        /// the same could let the lost log nodes confirm writes
+        #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = link::address)]
+        without: Vec<Address>,
         #[command(flatten)]
         caller: CallerArgs,
     },
@@ -93,15 +97,16 @@ pub async fn run(command: Command) -> Result<()> {
                     "No node is being turned away. One that waits needs these log nodes in its --join.",
                 );
             }
-            print(format!("These nodes now follow the forced log: {}.", adopted.join(", ")))
+            print(format!("These nodes now follow the log: {}.", adopted.join(", ")))
         }
-        Command::ForceRecovery { accept_data_loss, caller } => {
+        Command::ForceRecovery { accept_data_loss, without, caller } => {
             ensure!(
                 accept_data_loss,
                 "this can lose saved writes and bring back sealed filings; add --accept-data-loss to go on"
             );
             let (env, rpc, deadline) = caller.connect()?;
-            let whole = tidemark_log::force_recovery(&env, &rpc, &caller.link.join, deadline).await?;
+            let whole =
+                tidemark_log::force_recovery(&env, &rpc, &caller.link.join, &without, deadline).await?;
             let Some(WholeThrough { seals, writes }) = whole else {
                 return print("The recovery has ended, and the cluster is open.");
             };

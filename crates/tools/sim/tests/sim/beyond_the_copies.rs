@@ -107,22 +107,16 @@ async fn put_everywhere(client: &Client, numbers: &[u64], revision: u64) {
     sleep(seconds(1)).await;
 }
 
-/// When the operator says that the lost voters are gone. Until then their log may still run, for all that a gateway knows
-/// which has slept through the recovery, so it must not follow the forced one.
+/// When the operator begins to adopt. Until then the lost voters' log may still run, for all that a gateway knows which has
+/// slept through the recovery, so it must not follow the forced one.
 #[derive(Clone, Copy, PartialEq)]
 enum Word {
     BeforeWaking,
     AfterWaking,
 }
 
-async fn forget(cluster: &Cluster, lost_logs: &[Address]) {
-    for log in lost_logs {
-        cluster.administer(log, tidemark_map::NodeAction::Forget).await.unwrap();
-    }
-}
-
 async fn assert_refuses_all(sleeper: &Client, receipt: &str) {
-    // This is twice as long as a gateway looks for the earlier log.
+    // By then the gateway has called every log node.
     let end = Instant::now() + seconds(6);
     while Instant::now() < end {
         let request = ReceiptRequest { receipt: receipt.into() };
@@ -183,9 +177,10 @@ async fn open_receipts_after_a_recovery(word: Word) {
     }
     logs[1..].iter().for_each(|log| cluster.retire(log));
     swap_disks(&cluster, &kept, &old_disks);
-    force_recovery(&cluster, &logs[..1]).await;
+    cluster.force_recovery_alone(&logs[..1]).await.unwrap();
+    open(&client).await;
     if word == Word::BeforeWaking {
-        forget(&cluster, &logs[1..]).await;
+        cluster.keep_adopting(&logs[..1]);
     }
     // The source has only the redaction of one filing, and nothing of the other.
     put_everywhere(&client, &[1], 3).await;
@@ -200,7 +195,7 @@ async fn open_receipts_after_a_recovery(word: Word) {
     assert_receipts(&client).await;
     if word == Word::AfterWaking {
         assert_refuses_all(&sleeper, &late.0).await;
-        forget(&cluster, &logs[1..]).await;
+        cluster.keep_adopting(&logs[..1]);
     }
     assert_receipts(&sleeper).await;
 }
@@ -225,15 +220,16 @@ async fn a_search_that_sleeps_through_a_forced_recovery_gives_no_receipt_for_a_l
             write(&client, Index::Keyword, Op::delete(filings::id(100), Revision(2))).await.unwrap();
             logs[1..].iter().for_each(|log| cluster.retire(log));
             swap_disks(&cluster, &kept, &old_disks);
-            force_recovery(&cluster, &logs[..1]).await;
+            cluster.force_recovery_alone(&logs[..1]).await.unwrap();
+            open(&client).await;
             if word == Word::BeforeWaking {
-                forget(&cluster, &logs[1..]).await;
+                cluster.keep_adopting(&logs[..1]);
             }
             put_everywhere(&client, &[100], 3).await;
             cluster.bed.speed(&sleeper.address).resume();
             if word == Word::AfterWaking {
                 assert_refuses_all(&sleeper, &receipt).await;
-                forget(&cluster, &logs[1..]).await;
+                cluster.keep_adopting(&logs[..1]);
             }
         });
         let Ok(answer) = answer else { continue };

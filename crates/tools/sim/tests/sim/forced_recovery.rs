@@ -259,7 +259,7 @@ async fn watermarks_do_not_hide_lost_batches_until_an_admin_accepts_the_loss() {
     logs[2..].iter().for_each(|lost| cluster.retire(lost));
     let whole = try_recovery(&cluster, &logs[..2]).await.unwrap();
     shards.iter().for_each(|shard| cluster.boot(shard));
-    open(&client).await.unwrap();
+    within(seconds(10), async || open(&client).await).await.unwrap();
     sleep(seconds(20)).await;
     let source_time = async |session| {
         let request = SearchRequest { vector: None, tokens: None, session: Some(session), ..query() };

@@ -16,12 +16,15 @@ fn shape() -> Shape {
     Shape { voters: 3, spare_logs: 0, partitions: 1, gateways: 1, ..Shape::default() }
 }
 
-/// Two voters take a seal while the third and the `absent` are down. The two then return with disks from before it,
-/// and the third with its own. Returns the seal's session.
+/// The voters take a seal while the `absent` are down, and then return with disks from before it. Returns the seal's session.
 async fn lose_a_seal(cluster: &Arc<Cluster>, client: &Client, absent: &[Address]) -> Session {
     let logs = cluster.with_role(Role::Log);
-    absent.iter().chain(&logs[2..]).for_each(|node| cluster.kill(node));
-    let images = Vec::from_iter(logs[..2].iter().map(|log| cluster.bed.disk(log).snapshot()));
+    absent.iter().for_each(|node| cluster.kill(node));
+    // With no shard up, the fence needs the third voter. Otherwise that is away, and keeps its own disk.
+    let has_shard = cluster.with_role(Role::Shard).iter().any(|shard| cluster.is_running(shard));
+    let (present, away) = logs.split_at(if has_shard { 2 } else { 3 });
+    away.iter().for_each(|log| cluster.kill(log));
+    let images = Vec::from_iter(present.iter().map(|log| cluster.bed.disk(log).snapshot()));
     sleep(seconds(5)).await;
     let session = delete(client, 0).await.unwrap();
     sleep(seconds(1)).await;
@@ -286,15 +289,23 @@ async fn a_gateway_that_has_seen_a_lost_commit_says_in_its_status_that_the_clust
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a merged session hides its lost commit")]
 async fn a_session_with_a_lost_commit_is_refused_after_a_merge_too() {
     let (cluster, client) = loaded(shape()).await;
+    let kept = delete(&client, 1).await.unwrap();
     let lost = lose_a_seal(&cluster, &client, &cluster.with_role(Role::Shard)).await;
     cluster.kill(&client.address);
     cluster.all().iter().for_each(|node| cluster.boot(node));
     sleep(seconds(30)).await;
     let later = client.search(filings::query(0)).await.unwrap().session;
-    let session = Some(Session(lost.0.merge(later.0)));
-    let answer = client.search(SearchRequest { session, ..filings::query(0) }).await;
-    assert!(answer.is_err(), "a merged session hides its lost commit");
+    let merge = async |sessions: [Session; 2]| {
+        client.call(|gateway| async move { gateway.merge_sessions(&sessions).await }).await
+    };
+    assert_eq!(merge([kept, later]).await.unwrap(), later);
+    let unborn = Session(Commits { token: Commit(later.0.token.0 + 1_000_000), ..kept.0 });
+    for (sessions, named) in [([lost, later], "[0]"), ([later, lost], "[1]"), ([kept, unborn], "[1]")] {
+        let refusal = merge(sessions).await;
+        let is_named =
+            |error: &tidemark_api::ApiError| error.unknown_session && error.message.contains(named);
+        assert!(matches!(&refusal, Err(Failure::Refused(error)) if is_named(error)), "{refusal:?}");
+    }
 }

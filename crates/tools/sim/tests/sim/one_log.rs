@@ -5,7 +5,7 @@ mod mistakes;
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_api::{SearchRequest, Session};
+use tidemark_api::{ErrorCode, ReadRequest, SearchRequest, Session};
 use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_env::disk::DiskImage;
@@ -36,7 +36,19 @@ async fn until_voters(cluster: &Cluster, wanted: impl Fn(&[Address]) -> bool) {
 }
 
 async fn force_recovery(cluster: &Cluster, node: &Address) -> Result<(), AdminError> {
-    cluster.force_recovery(std::slice::from_ref(node)).await.map(drop)
+    cluster.force_recovery_alone(std::slice::from_ref(node)).await.map(drop)
+}
+
+async fn force_without(cluster: &Cluster, node: &Address, shards: &[Address]) -> Result<(), AdminError> {
+    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
+    tidemark_map::force_recovery(&env, &cluster.operator, std::slice::from_ref(node), shards, deadline).await
+}
+
+/// The operator can't reach these shards, and wrongly says that they are switched off.
+async fn force_by_mistake(cluster: &Cluster, node: &Address, shards: &[Address]) {
+    shards.iter().for_each(|shard| cluster.bed.network.cut("operator:1", shard));
+    force_without(cluster, node, shards).await.unwrap();
+    shards.iter().for_each(|shard| cluster.bed.network.mend("operator:1", shard));
 }
 
 /// Seals filings one by one around `fault`. All those that were acknowledged must then be sealed.
@@ -154,7 +166,7 @@ async fn a_former_voter_that_is_cut_off_is_not_forced_until_the_cluster_has_lost
             cluster.boot(&former);
         }
         let refusal = force_recovery(&cluster, &former).await.unwrap_err().to_string();
-        assert!(refusal.contains("is no longer a voter") && !refusal.contains("in time"), "{refusal}");
+        assert!(refusal.contains("still reaches a majority") && !refusal.contains("in time"), "{refusal}");
     }
     assert!(tokio::join!(force_recovery(&cluster, &former), restart_shard).0.is_err());
     client.search(filings::query(0)).await.unwrap();
@@ -163,7 +175,7 @@ async fn a_former_voter_that_is_cut_off_is_not_forced_until_the_cluster_has_lost
 }
 
 /// A recovery was forced on a former voter while it, the operator and a shard were cut from the voters, which go on
-/// working. That shard has since been retired.
+/// working. The other shards were said to be off, and that one has since been retired.
 async fn with_a_rival_log() -> (Arc<Cluster>, Client, Address, Vec<Address>) {
     let (cluster, client, former) = with_a_former_voter().await;
     let spare = cluster.add(Role::Shard, true);
@@ -175,7 +187,8 @@ async fn with_a_rival_log() -> (Arc<Cluster>, Client, Address, Vec<Address>) {
 /// Returns the true voters.
 async fn force_rival_log(cluster: &Arc<Cluster>, former: &Address, spare: Address) -> Vec<Address> {
     let voters = cut_off_former_voter(cluster, former, std::slice::from_ref(&spare)).await;
-    force_recovery(cluster, former).await.unwrap();
+    let unseen = Vec::from_iter(cluster.with_role(Role::Shard).into_iter().filter(|shard| *shard != spare));
+    force_by_mistake(cluster, former, &unseen).await;
     cluster.retire(&spare);
     cluster.bed.network.heal();
     voters
@@ -215,8 +228,9 @@ async fn a_new_gateway_does_not_follow_a_rival_log_while_the_voters_are_out_of_i
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_gateway_that_missed_a_recovery_waits_for_adoption_until_the_lost_log_nodes_are_accounted_for() {
-    for (is_new, remedy) in [(true, "adopt"), (false, "adopt"), (true, "forget"), (false, "replace")] {
+async fn a_gateway_that_missed_a_recovery_waits_for_adoption_or_if_new_until_the_lost_log_nodes_are_accounted_for()
+ {
+    for (is_new, remedy) in [(true, "adopt"), (false, "adopt"), (true, "forget"), (true, "replace")] {
         let (cluster, client) = loaded(shape(3, 0)).await;
         let logs = cluster.with_role(Role::Log);
         let (survivor, lost) = (&logs[0], &logs[1..]);
@@ -531,29 +545,36 @@ async fn a_farewell_is_void_once_its_voter_has_gone_on_by_an_operators_word() {
     }
 }
 
-/// Three of five voters are stopped in good order and a fourth crashes. Says whether a delete is saved once these are back.
-async fn saves_after_three_stops_and_a_crash(returning: usize) -> bool {
+/// Three of five voters are stopped in good order, a fourth crashes, and so many of these return.
+async fn after_three_stops_and_a_crash(returning: usize) -> (Arc<Cluster>, Client) {
     let (cluster, client) = loaded(shape(5, 0)).await;
     let logs = cluster.with_role(Role::Log);
+    delete(&client, 1).await.unwrap();
     for voter in &logs[..3] {
         cluster.stop(voter).await;
         sleep(seconds(3)).await;
     }
     cluster.kill(&logs[3]);
     logs[..returning].iter().for_each(|voter| cluster.boot(voter));
-    within(seconds(30), async || delete(&client, 0).await).await.is_ok()
+    (cluster, client)
 }
 
 #[tokio::test(start_paused = true)]
 async fn five_voters_resume_once_three_that_stopped_and_one_that_crashed_are_back() {
-    assert!(saves_after_three_stops_and_a_crash(4).await);
+    let (_cluster, client) = after_three_stops_and_a_crash(4).await;
+    within(seconds(30), async || delete(&client, 0).await).await.unwrap();
 }
 
-/// An open bug: see journal/bugs/five-voters-cannot-return.md.
+/// They can't tell their disks from old ones: see journal/bugs/five-voters-cannot-return.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "four of five voters save nothing")]
-async fn five_voters_resume_without_the_one_that_crashed_after_three_had_stopped() {
-    assert!(saves_after_three_stops_and_a_crash(3).await, "four of five voters save nothing");
+async fn without_the_one_that_crashed_they_wait_until_their_disks_are_trusted() {
+    let (cluster, client) = after_three_stops_and_a_crash(3).await;
+    let waited = within(seconds(30), async || delete(&client, 0).await).await;
+    assert!(waited.is_err(), "the voters went on with disks that may be old");
+    let logs = cluster.with_role(Role::Log);
+    tidemark_map::trust_disks(&cluster.operator, &logs[..3], Instant::now() + seconds(20)).await.unwrap();
+    let session = within(seconds(15), async || delete(&client, 0).await).await.unwrap();
+    assert_eq!(count_held(&client, 0..3, session).await, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -588,7 +609,7 @@ async fn a_gateway_that_missed_a_recovery_says_what_it_waits_for() {
         for refusal in
             [delete(&client, 0).await.unwrap_err(), client.search(filings::query(0)).await.unwrap_err()]
         {
-            assert!(refusal.to_string().contains("tidemark admin forget"), "{refusal}");
+            assert!(refusal.to_string().contains("tidemark admin adopt"), "{refusal}");
         }
     }
 }

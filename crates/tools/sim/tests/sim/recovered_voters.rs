@@ -9,7 +9,10 @@ use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::sleep;
 
-use crate::{beyond_the_copies::force_recovery, support::*};
+use crate::{
+    beyond_the_copies::{force_recovery, open},
+    support::*,
+};
 
 async fn with_spares(spare_logs: usize) -> (Arc<Cluster>, Client, Vec<Address>) {
     let (cluster, client) =
@@ -96,8 +99,12 @@ async fn a_recovery_ends_a_change_of_voters() {
 async fn a_former_voter_is_not_forced_while_it_reaches_voters_that_the_operator_does_not() {
     let (cluster, client, logs) = with_former_voters().await;
     logs[3..].iter().for_each(|voter| cluster.bed.network.cut("operator:1", voter));
+    // A shard would refuse first.
+    let shards = cluster.with_role(Role::Shard);
+    shards.iter().for_each(|shard| cluster.kill(shard));
     let refusal = try_recovery(&cluster, &logs[..3]).await.unwrap_err();
     assert!(refusal.contains(&format!("a newer log is on {}", logs[3])), "{refusal}");
+    shards.iter().for_each(|shard| cluster.boot(shard));
     assert_works_without_filing_0(&client).await;
 }
 
@@ -107,12 +114,13 @@ async fn a_node_that_was_away_follows_the_former_voters_only_once_it_is_adopted(
     let away = cluster.with_role(Role::Shard).remove(0);
     cluster.kill(&away);
     logs[3..].iter().for_each(|lost| cluster.retire(lost));
-    force_recovery(&cluster, &logs[..3]).await;
+    cluster.force_recovery_alone(&logs[..3]).await.unwrap();
     cluster.boot(&away);
     sleep(seconds(40)).await;
     assert!(!cluster.is_ready(&away));
     let adopted = cluster.adopt(&logs[..3]).await;
     assert_eq!(adopted.unwrap(), [away].into());
+    open(&client).await;
     cluster.until_healthy(seconds(30)).await.unwrap();
     assert_works_without_filing_0(&client).await;
 }

@@ -49,7 +49,7 @@ impl Story {
     }
 
     async fn run_command(&self, voter: usize) -> WholeThrough {
-        self.cluster.force_recovery(&self.logs[voter..=voter]).await.unwrap().unwrap()
+        self.cluster.force_recovery_alone(&self.logs[voter..=voter]).await.unwrap().unwrap()
     }
 
     /// Runs the command, and opens the cluster.
@@ -92,6 +92,7 @@ impl Story {
         sleep(seconds(15)).await;
         self.cluster.kill(&self.shards[0]);
         self.recover_on(1).await;
+        self.cluster.keep_adopting(&self.logs[1..2]);
     }
 
     async fn adopt(&self, voter: usize) -> Vec<Address> {
@@ -185,6 +186,7 @@ async fn a_second_recovery_on_a_better_disk_does_not_vouch_for_what_the_shard_sk
     story.cluster.kill(&story.shards[1]);
 
     story.recover_on(0).await;
+    story.cluster.keep_adopting(&story.logs[..1]);
     story.cluster.boot(&story.shards[0]);
     story.put(LOST_PUT).await;
     sleep(seconds(30)).await;
@@ -194,7 +196,6 @@ async fn a_second_recovery_on_a_better_disk_does_not_vouch_for_what_the_shard_sk
     assert_eq!(refusal.code(), Some(ErrorCode::ViewExpired), "{refusal}");
 }
 
-/// The shard remembers a later era than the log's, so to it the log looks like an old disk.
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_followed_two_lost_recoveries_serves_once_it_is_adopted_and_recovered_from() {
     let story = Story::begin(1).await;
@@ -247,7 +248,7 @@ async fn a_shard_that_followed_two_lost_recoveries_closes_the_cluster_while_it_w
     assert!(!story.has(1).await, "the peer has the deleted filing");
 }
 
-/// Both recoveries begin the same era, and the entries that name their voters sort by the voters' addresses.
+/// Neither recovery knows of the other.
 #[tokio::test(start_paused = true)]
 async fn running_nodes_follow_a_second_recovery_whichever_voter_it_is_forced_on() {
     for [first, second] in [[0, 1], [1, 0]] {
@@ -278,7 +279,7 @@ async fn the_status_says_that_a_shard_waits_to_be_adopted() {
     assert_eq!(status.awaiting_adoption, [story.shards[0].to_string()]);
 }
 
-/// The nodes take some seconds to find the new log, and more to doubt it.
+/// The gateway takes some seconds to find the new log.
 #[tokio::test(start_paused = true)]
 async fn a_second_recovery_that_is_forced_at_once_adopts_the_running_nodes() {
     let story = Story::begin(1).await;
@@ -317,9 +318,7 @@ async fn a_running_gateway_follows_a_third_recovery_that_no_shard_attends() {
     assert!(has_followed, "the gateway needed a restart");
 }
 
-/// An open bug: see journal/bugs/gateway-ahead-of-a-recovery.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the gateway needed a restart")]
 async fn a_running_gateway_follows_a_third_recovery_that_was_forced_before_it_called() {
     let story = Story::begin(1).await;
     for survivor in [0, 1] {

@@ -22,7 +22,8 @@ impl Faults {
             // With other faults at work, a recovery could rightly be accepted.
             tracing::info!(?named, "a stray force-recovery");
             let outcome =
-                tidemark_map::force_recovery(&env, operator, &named, Instant::now() + COMMAND_TIME).await;
+                tidemark_map::force_recovery(&env, operator, &named, &[], Instant::now() + COMMAND_TIME)
+                    .await;
             ensure!(outcome.is_err(), "a recovery from {named:?} was accepted");
             named = self.some_log_nodes(self.draw(1..4) as usize);
         }

@@ -61,6 +61,7 @@ impl Faults {
             sleep(self.duration()).await;
             self.force_recovery(&survivors).await?;
             losses.end();
+            cluster.keep_adopting(&survivors);
             sleep(self.duration()).await;
             drop(held);
             lost.iter().for_each(|log| cluster.boot(log));
@@ -80,8 +81,14 @@ impl Faults {
         let env = self.cluster.bed.env("commands:1");
         let force = async || {
             let deadline = Instant::now() + COMMAND_TIME;
-            let outcome =
-                tidemark_map::force_recovery(&env, &self.cluster.operator, survivors, deadline).await;
+            let outcome = tidemark_map::force_recovery(
+                &env,
+                &self.cluster.operator,
+                survivors,
+                &self.cluster.shards_that_are_off(),
+                deadline,
+            )
+            .await;
             tracing::info!(?outcome, "ran force-recovery");
             outcome
         };

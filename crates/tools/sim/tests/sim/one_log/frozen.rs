@@ -2,64 +2,211 @@
 
 use super::*;
 
-/// Says whether the woken gateway gets a delete confirmed, which the forced log would never have.
-async fn confirms_after_waking(meanwhile: impl AsyncFnOnce(&Cluster, &[Address])) -> bool {
-    let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
-    let logs = cluster.with_role(Role::Log);
-    sleep(seconds(5)).await;
-    let frozen = [&logs[1], &logs[2], &client.address].map(|node| cluster.bed.speed(node));
-    frozen.iter().for_each(|speed| speed.pause());
-    sleep(seconds(10)).await;
-    force_recovery(&cluster, &logs[0]).await.unwrap();
-    let on_forced_log = delete(&cluster.clients()[1], 1).await.unwrap();
-    meanwhile(&cluster, &logs).await;
-    frozen.iter().for_each(|speed| speed.resume());
-    let confirmed = within(seconds(30), async || delete(&client, 0).await).await;
-    // The gateway may rightly have gone over to the forced log, whose numbers are far higher.
-    confirmed.is_ok_and(|session| session.0.keyword < on_forced_log.0.keyword)
+struct Story {
+    cluster: Arc<Cluster>,
+    /// Of the gateway that was frozen.
+    client: Client,
+    /// The first was forced.
+    logs: Vec<Address>,
+    shards: Vec<Address>,
+    /// Of the forced log's delete of filing 1.
+    forced: Session,
+}
+
+impl Story {
+    /// Ends with the recovery. Any spare is frozen too.
+    async fn begin(spare_logs: usize) -> Self {
+        let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, spare_logs) }).await;
+        let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        sleep(seconds(5)).await;
+        logs[1..].iter().chain([&client.address]).for_each(|node| cluster.bed.speed(node).pause());
+        sleep(seconds(10)).await;
+        force_recovery(&cluster, &logs[0]).await.unwrap();
+        let forced = delete(&cluster.clients()[1], 1).await.unwrap();
+        Self { cluster, client, logs, shards, forced }
+    }
+
+    fn wake(&self) {
+        self.logs[1..]
+            .iter()
+            .chain([&self.client.address])
+            .for_each(|node| self.cluster.bed.speed(node).resume());
+    }
+
+    fn kill_all_that_know(&self) {
+        self.shards.iter().chain(&self.logs[..1]).for_each(|node| self.cluster.kill(node));
+    }
+
+    /// The forced log would never have such a delete.
+    async fn assert_confirms_nothing(&self) {
+        let confirmed = within(seconds(90), async || delete(&self.client, 0).await).await;
+        // The gateway may rightly have gone over to the forced log, whose numbers are far higher.
+        let is_lost = confirmed.is_ok_and(|session| session.0.keyword < self.forced.0.keyword);
+        assert!(!is_lost, "the replaced log confirmed a delete");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn woken_voters_confirm_nothing_while_only_the_shards_know_of_the_recovery() {
-    assert!(!confirms_after_waking(async |cluster, logs| cluster.kill(&logs[0])).await);
+    let story = Story::begin(0).await;
+    story.cluster.kill(&story.logs[0]);
+    story.wake();
+    story.assert_confirms_nothing().await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn woken_voters_confirm_nothing_while_only_the_forced_voter_knows() {
-    let kill_shards = async |cluster: &Cluster, _: &[Address]| {
-        cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.kill(shard));
-    };
-    assert!(!confirms_after_waking(kill_shards).await);
+    let story = Story::begin(0).await;
+    story.shards.iter().for_each(|shard| story.cluster.kill(shard));
+    story.wake();
+    story.assert_confirms_nothing().await;
 }
 
-/// They then give up their log at once, while the delete waits to be confirmed.
 #[tokio::test(start_paused = true)]
-async fn woken_voters_that_were_forgotten_confirm_nothing_as_they_join_the_forced_log() {
-    let forget = async |cluster: &Cluster, logs: &[Address]| {
-        sleep(seconds(10)).await;
-        for voter in &logs[1..] {
-            let deadline = Instant::now() + seconds(10);
-            tidemark_map::administer(
-                &cluster.operator,
-                &logs[..1],
-                voter.clone(),
-                NodeAction::Forget,
-                deadline,
-            )
-            .await
-            .unwrap();
-        }
-        cluster.bed.network.cut(&cluster.with_role(Role::Gateway)[0], &logs[0]);
-    };
-    assert!(!confirms_after_waking(forget).await);
+async fn woken_voters_confirm_nothing_while_all_that_know_are_down() {
+    let story = Story::begin(0).await;
+    story.kill_all_that_know();
+    story.wake();
+    story.assert_confirms_nothing().await;
 }
 
-/// An open bug: see journal/bugs/replaced-log-resumes.md.
+#[tokio::test(start_paused = true)]
+async fn woken_voters_confirm_nothing_once_they_and_the_shards_have_restarted() {
+    let story = Story::begin(0).await;
+    story.kill_all_that_know();
+    story.wake();
+    for node in story.logs[1..].iter().chain(&story.shards) {
+        sleep(seconds(3)).await;
+        story.cluster.stop(node).await;
+        story.cluster.boot(node);
+    }
+    story.assert_confirms_nothing().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn woken_voters_can_give_no_spare_the_forced_voters_place() {
+    let story = Story::begin(1).await;
+    story.kill_all_that_know();
+    story.wake();
+    story.assert_confirms_nothing().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_new_or_emptied_node_answers_for_woken_voters() {
+    let story = Story::begin(0).await;
+    story.kill_all_that_know();
+    story.wake();
+    story.cluster.add(Role::Shard, true);
+    for node in [&story.shards[0], &story.logs[0]] {
+        return_with(&story.cluster, node, &DiskImage::default());
+    }
+    story.assert_confirms_nothing().await;
+}
+
+/// They then give up their log, while the delete waits to be confirmed.
+#[tokio::test(start_paused = true)]
+async fn woken_voters_confirm_nothing_as_they_join_the_forced_log() {
+    let story = Story::begin(0).await;
+    story.cluster.bed.network.cut(&story.client.address, &story.logs[0]);
+    story.cluster.keep_adopting(&story.logs[..1]);
+    story.wake();
+    story.assert_confirms_nothing().await;
+    until_voters(&story.cluster, |voters| voters.len() == 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_woken_gateway_shows_no_filing_that_the_forced_log_has_sealed_and_serves_once_it_is_adopted() {
+    let story = Story::begin(0).await;
+    let Story { cluster, client, logs, .. } = &story;
+    crate::beyond_the_copies::open(&cluster.clients()[1]).await;
+    story.wake();
+    for _ in 0..20 {
+        let request = ReadRequest { ids: vec![filings::id(1)], ..ReadRequest::default() };
+        let (read, found) =
+            tokio::join!(client.read(Index::Keyword, request), client.search(filings::query(0)));
+        assert!(read.is_err() && found.is_err(), "the replaced log's gateway answered: {read:?}");
+        sleep(seconds(1)).await;
+    }
+
+    // The replaced log's nodes are named too, and must adopt nobody.
+    let adopted = cluster.adopt(logs).await.unwrap();
+    assert_eq!(adopted, logs[1..].iter().chain([&client.address]).cloned().collect());
+    until_voters(cluster, |voters| voters.len() == 3).await;
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    let session = delete(client, 0).await.unwrap();
+    assert_eq!(count_held(client, 0..3, session).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_can_be_forced_on_woken_voters_once_the_forced_log_is_lost() {
+    let story = Story::begin(0).await;
+    let Story { cluster, client, logs, .. } = &story;
+    sleep(seconds(15)).await;
+    cluster.retire(&logs[0]);
+    story.wake();
+    sleep(seconds(10)).await;
+    cluster.force_recovery(&logs[1..]).await.unwrap();
+    // The shards lack what those committed on waking, so the runbook says to recover again.
+    sleep(seconds(15)).await;
+    crate::beyond_the_copies::force_recovery(cluster, &logs[1..]).await;
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    let session = delete(client, 0).await.unwrap();
+    assert_eq!(count_held(client, 0..3, session).await, 1);
+}
+
+/// The third voter is down while a shard joins, so only the other shards know of that one.
+#[tokio::test(start_paused = true)]
+async fn a_recovery_needs_every_shard_even_one_that_the_survivor_never_heard_of() {
+    let (cluster, _) = loaded(shape(3, 0)).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+    cluster.kill(&logs[0]);
+    sleep(seconds(5)).await;
+    let late = cluster.add(Role::Shard, true);
+    within(seconds(10), async || {
+        cluster.map().await.ok().filter(|map| map.member(&late).is_some()).ok_or(())
+    })
+    .await
+    .unwrap();
+    logs[1..].iter().chain([&late]).for_each(|node| cluster.kill(node));
+    shards.iter().for_each(|shard| cluster.cut_power(shard));
+    shards.iter().chain(&logs[..1]).for_each(|node| cluster.boot(node));
+
+    let refusal = force_without(&cluster, &logs[0], &[]).await.unwrap_err().to_string();
+    assert!(refusal.ends_with(&format!("--without {late}")), "{refusal}");
+    assert!(!leads(&cluster, &logs[0]).await);
+    force_without(&cluster, &logs[0], &[late]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_need_every_voter_or_any_one_shard() {
+    let (cluster, client) = loaded(shape(3, 0)).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+    shards.iter().for_each(|shard| cluster.kill(shard));
+    delete(&client, 0).await.unwrap();
+    cluster.kill(&logs[0]);
+    sleep(seconds(5)).await;
+    assert_eq!(delete(&client, 1).await.unwrap_err().code(), Some(ErrorCode::Unavailable));
+    let refusal = delete(&client, 1).await.unwrap_err().to_string();
+    assert!(refusal.contains("every voter or any one shard"), "{refusal}");
+    for shard in &shards {
+        cluster.boot(shard);
+        delete(&client, 2).await.unwrap();
+        cluster.cut_power(shard);
+    }
+}
+
+/// A limit: a shard that was named as switched off runs beside the woken voters, and they make a second cluster.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replaced log confirmed a delete")]
-async fn woken_voters_confirm_nothing_while_all_that_know_are_down() {
-    let kill_all = async |cluster: &Cluster, logs: &[Address]| {
-        cluster.with_role(Role::Shard).iter().chain(&logs[..1]).for_each(|node| cluster.kill(node));
-    };
-    assert!(!confirms_after_waking(kill_all).await, "the replaced log confirmed a delete");
+async fn woken_voters_confirm_nothing_beside_a_shard_that_was_said_to_be_off() {
+    let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+    logs[1..].iter().chain([&client.address, &shards[0]]).for_each(|node| cluster.bed.speed(node).pause());
+    sleep(seconds(10)).await;
+    force_without(&cluster, &logs[0], &shards[..1]).await.unwrap();
+    let forced = delete(&cluster.clients()[1], 1).await.unwrap();
+    cluster.bed.speed(&shards[0]).resume();
+    let story = Story { cluster, client, logs, shards, forced };
+    story.wake();
+    story.assert_confirms_nothing().await;
 }

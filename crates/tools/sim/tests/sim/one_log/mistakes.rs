@@ -1,4 +1,5 @@
-//! A recovery is forced on one of the voters while the other two work out of its sight.
+//! A recovery is forced on one of the voters while the other two work out of its sight. Any shard that it reaches refuses
+//! that, so the operator has to say that they are all switched off.
 
 use tidemark_wire::map::GetCallers;
 
@@ -10,16 +11,27 @@ async fn with_a_forced_voter() -> (Arc<Cluster>, Client, Vec<Address>) {
 }
 
 async fn with_a_forced_voter_ahead_by(skew_ms: i64) -> (Arc<Cluster>, Client, Vec<Address>) {
+    let (cluster, client, logs) = with_a_voter_cut_off().await;
+    cluster.bed.clock(&logs[0]).set_skew_ms(skew_ms);
+    force_by_mistake(&cluster, &logs[0], &cluster.with_role(Role::Shard)).await;
+    (cluster, client, logs)
+}
+
+/// The operator sees only the first log node, too.
+async fn with_a_voter_cut_off() -> (Arc<Cluster>, Client, Vec<Address>) {
     let (cluster, client) = loaded(shape(3, 0)).await;
     let logs = cluster.with_role(Role::Log);
-    cluster.bed.clock(&logs[0]).set_skew_ms(skew_ms);
     for (node, voter) in [&"operator:1".into(), &logs[0]].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
         cluster.bed.network.cut(node, &logs[voter]);
         cluster.bed.network.cut(&logs[voter], node);
     }
     sleep(seconds(10)).await;
-    force_recovery(&cluster, &logs[0]).await.unwrap();
     (cluster, client, logs)
+}
+
+async fn following(cluster: &Cluster, leader: &Address) -> Vec<Address> {
+    let callers = cluster.operator.call(leader, &GetCallers, Instant::now() + seconds(5)).await;
+    Vec::from_iter(callers.unwrap().following)
 }
 
 /// Empties the forced node. Nothing may be lost then, and the cluster must not have been closed.
@@ -37,16 +49,28 @@ async fn assert_mistake_is_undone(
 }
 
 #[tokio::test(start_paused = true)]
-async fn working_voters_that_meet_the_forced_one_stop_and_lose_nothing() {
-    let (cluster, client, logs) = with_a_forced_voter().await;
-    let session = delete(&client, 0).await.unwrap();
-    cluster.bed.network.heal();
-    // A rightful recovery looks the same, and the forced log may be serving searches.
-    sleep(seconds(3)).await;
-    for _ in 0..4 {
-        assert!(delete(&client, 1).await.is_err(), "one of two logs took a seal");
-        sleep(seconds(10)).await;
+async fn one_shard_that_reaches_its_voters_refuses_the_recovery_and_nothing_is_changed() {
+    let (cluster, client, logs) = with_a_voter_cut_off().await;
+    let shards = cluster.with_role(Role::Shard);
+    logs[1..].iter().for_each(|voter| cluster.bed.network.cut(&shards[0], voter));
+    // A name on the command line does not outweigh the shard's own answer.
+    for without in [&[], &shards[..]] {
+        let refusal = force_without(&cluster, &logs[0], without).await.unwrap_err();
+        assert!(matches!(refusal, AdminError::VotersWork(_)), "{refusal}");
     }
+    cluster.bed.network.heal();
+    cluster.until_healthy(seconds(20)).await.unwrap();
+    let session = delete(&client, 0).await.unwrap();
+    assert_eq!(count_held(&client, 0..2, session).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn working_voters_that_meet_the_forced_one_go_on_and_lose_nothing() {
+    let (cluster, client, logs) = with_a_forced_voter().await;
+    cluster.bed.network.heal();
+    sleep(seconds(40)).await;
+    let session = delete(&client, 0).await.unwrap();
+    assert_eq!(following(&cluster, &logs[0]).await, logs[..1], "the forced log has gained a node");
     assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
 }
 
@@ -115,7 +139,9 @@ async fn a_forced_voter_that_restarts_among_the_true_ones_does_not_pass_for_heal
     let session = delete(&client, 0).await.unwrap();
     cluster.boot(&logs[0]);
     sleep(seconds(20)).await;
-    assert!(!logs.iter().all(|log| cluster.is_ready(log)), "every voter is ready");
+    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    let forced = status.nodes.iter().find(|node| *node.address == *logs[0]).unwrap();
+    assert_ne!(forced.state, tidemark_api::NodeState::Ready);
     assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
 }
 
@@ -138,8 +164,7 @@ async fn an_emptied_shard_does_not_join_the_forced_log() {
     let shard = &cluster.with_role(Role::Shard)[0];
     return_with(&cluster, shard, &DiskImage::default());
     sleep(seconds(60)).await;
-    let callers = cluster.operator.call(&logs[0], &GetCallers, Instant::now() + seconds(5)).await.unwrap();
-    assert!(callers.awaiting_adoption.contains(shard), "the shard went over");
+    assert!(!following(&cluster, &logs[0]).await.contains(shard), "the shard went over");
     assert_mistake_is_undone(&cluster, &client, &logs[0], session).await;
 }
 
@@ -158,9 +183,7 @@ async fn the_true_log_resumes_though_a_voter_was_emptied_while_it_stood_still() 
     assert_eq!(count_held(&client, 0..2, session).await, 1);
 }
 
-/// An open bug: see journal/bugs/forced-voter-takes-over.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a shard went over")]
 async fn no_shard_goes_over_though_the_forced_voter_has_a_gateway_and_a_clock_that_is_ahead() {
     let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
     let (logs, other) = (cluster.with_role(Role::Log), cluster.clients().remove(1));
@@ -172,10 +195,9 @@ async fn no_shard_goes_over_though_the_forced_voter_has_a_gateway_and_a_clock_th
         }
     }
     sleep(seconds(10)).await;
-    force_recovery(&cluster, &logs[0]).await.unwrap();
+    force_by_mistake(&cluster, &logs[0], &cluster.with_role(Role::Shard)).await;
     delete(&client, 0).await.unwrap();
     logs[1..].iter().for_each(|voter| cluster.kill(voter));
     sleep(seconds(60)).await;
-    let callers = cluster.operator.call(&logs[0], &GetCallers, Instant::now() + seconds(5)).await.unwrap();
-    assert!(!callers.following.contains(&cluster.with_role(Role::Shard)[0]), "a shard went over");
+    assert_eq!(following(&cluster, &logs[0]).await, [other.address, logs[0].clone()], "a node went over");
 }

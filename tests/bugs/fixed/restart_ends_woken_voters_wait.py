@@ -1,6 +1,5 @@
 """Two voters and a gateway freeze. A recovery is forced on the third voter, which gets two new ones and later goes down.
-The frozen ones wake, learn of the recovery from the shards, and wait. They are restarted one by one, with every shard
-in reach, and their gateway then confirms a delete that the cluster never gets.
+The frozen ones wake, and are restarted one by one. Their gateway must confirm no delete that the cluster never gets.
 
 --control does not restart them."""
 

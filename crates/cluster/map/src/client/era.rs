@@ -1,0 +1,235 @@
+//! The era that a node follows, and its side of the [fence](tidemark_consensus::Fence).
+//!
+//! A node changes its era only when a recovery tells it to, or when the leader of another era answers its heartbeat. That
+//! takes an operator's word, unless the node had an empty folder.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tidemark_consensus::{Barrier, FollowedEra, KnownShards};
+use tidemark_env::Env;
+use tidemark_rpc::Router;
+use tidemark_wire::{
+    Address, Call, Refusal,
+    fence::{EnterEra, Follower, Inspect, Inspection, LetIn, WhichEra},
+    map::{ClusterMap, Role},
+};
+use tokio::{
+    sync::{Mutex, oneshot, watch},
+    time::{Instant, sleep},
+};
+
+use super::{MapClient, Shared, notes};
+use crate::VOTERS_PATIENCE;
+
+const BARRIER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The shards that a node would tell a recovery of. Part of the stored format.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Shards {
+    /// That of the map which `listed` is from.
+    era: u64,
+    listed: BTreeSet<Address>,
+    /// Those that passed the fence on this node's answer, with the era and the map's version then. Each stays until a
+    /// later map lists it.
+    let_in: BTreeMap<Address, (u64, u64)>,
+}
+
+impl Shards {
+    fn all(&self) -> BTreeSet<Address> {
+        self.listed.iter().chain(self.let_in.keys()).cloned().collect()
+    }
+
+    fn follow(&mut self, era: u64, map: &ClusterMap) {
+        let listed = BTreeSet::from_iter(map.with_role(Role::Shard).map(|shard| shard.address.clone()));
+        self.let_in.retain(|shard, &mut (its_era, version)| {
+            its_era == era && !(map.version > version && listed.contains(shard))
+        });
+        (self.era, self.listed) = (era, listed);
+    }
+}
+
+/// What the node's files hold.
+struct Saved {
+    era: Option<u64>,
+    shards: Option<Shards>,
+}
+
+pub(super) struct Era {
+    pub followed: FollowedEra,
+    /// Sent to whenever `followed` is set.
+    pub changed: watch::Sender<()>,
+    listed: watch::Sender<Option<BTreeSet<Address>>>,
+    /// Locked throughout each change, so that a shard is either let in before a recovery asks, or not at all.
+    saved: Mutex<Saved>,
+}
+
+impl Era {
+    pub async fn load(env: &Env) -> Self {
+        let (era, shards) =
+            tokio::join!(notes::load(env, notes::ERA), notes::load::<Shards>(env, notes::SHARDS));
+        Self {
+            followed: FollowedEra::new(era),
+            changed: watch::Sender::new(()),
+            listed: watch::Sender::new(shards.as_ref().map(|shards| shards.listed.clone())),
+            saved: Mutex::new(Saved { era, shards }),
+        }
+    }
+
+    /// For a folder that has joined a cluster but has no era, as in releases before 0.6.0 or after damage.
+    pub fn assume(&self, era: u64) {
+        if self.followed.get().is_none() {
+            self.followed.set(era);
+        }
+    }
+
+    pub fn listed_shards(&self) -> KnownShards {
+        self.listed.subscribe()
+    }
+}
+
+impl Shared {
+    fn follower(&self) -> Follower {
+        Follower { role: self.me.role, era: self.era.followed.get() }
+    }
+
+    /// Follows the leader that has answered a heartbeat, unless a recovery has moved the node since it `was` sent. A full
+    /// disk does not stop that, and the era is saved after a later heartbeat.
+    pub(super) async fn follow_leader(&self, was: Option<u64>, era: u64) -> bool {
+        let mut saved = self.era.saved.lock().await;
+        if self.era.followed.get() != was {
+            return false;
+        }
+        if saved.era != Some(era) && notes::save(&self.env, notes::ERA, era).await {
+            saved.era = Some(era);
+        }
+        self.change_era(era);
+        true
+    }
+
+    fn change_era(&self, era: u64) {
+        let was = self.era.followed.get();
+        if was == Some(era) {
+            return;
+        }
+        self.era.followed.set(era);
+        if let Some(was) = was {
+            tracing::warn!(was, era, "this node follows another log, after a forced recovery");
+            self.witness.forget();
+        }
+        self.era.changed.send_replace(());
+    }
+
+    async fn enter(
+        self: Arc<Self>,
+        EnterEra { era, voters }: EnterEra,
+    ) -> Result<BTreeSet<Address>, Refusal> {
+        let mut saved = self.era.saved.lock().await;
+        if saved.era != Some(era) {
+            if !notes::save(&self.env, notes::ERA, era).await {
+                return Err(Refusal::DiskFull);
+            }
+            saved.era = Some(era);
+            self.change_era(era);
+            *self.forced_voters.lock() = voters;
+            *self.leader.lock() = None;
+            self.leader_version.send_replace(None);
+            self.report_now.notify_one();
+        }
+        Ok(saved.shards.as_ref().map(Shards::all).unwrap_or_default())
+    }
+
+    async fn let_in(self: Arc<Self>, LetIn { era, map_version, shards }: LetIn) -> Result<Follower, Refusal> {
+        let mut saved = self.era.saved.lock().await;
+        if self.era.followed.get() == Some(era) && !shards.is_empty() {
+            let mut next = saved.shards.clone().unwrap_or(Shards { era, ..Shards::default() });
+            next.let_in.extend(shards.into_iter().map(|shard| (shard, (era, map_version))));
+            if saved.shards.as_ref() != Some(&next)
+                && !notes::save(&self.env, notes::SHARDS, next.clone()).await
+            {
+                return Err(Refusal::DiskFull);
+            }
+            saved.shards = Some(next);
+        }
+        Ok(self.follower())
+    }
+
+    async fn inspect(self: Arc<Self>, _: Inspect) -> Result<Inspection, Refusal> {
+        let has_working_voters = self.me.role == Role::Shard
+            && self.era.followed.get().is_some()
+            && self.answered.lock().elapsed() < VOTERS_PATIENCE
+            && self.passes_barrier().await;
+        let shards = self.era.saved.lock().await.shards.as_ref().map(Shards::all).unwrap_or_default();
+        Ok(Inspection { cluster: self.rpc.cluster(), follower: self.follower(), shards, has_working_voters })
+    }
+
+    async fn passes_barrier(&self) -> bool {
+        let barrier = Barrier::start(self.rpc.clone(), self.log_nodes());
+        barrier.follow(self.era.followed.clone());
+        barrier.recall(&self.witness.seen_rosters());
+        barrier.pass_now(Instant::now() + BARRIER_PATIENCE).await.is_ok()
+    }
+}
+
+pub(super) fn routes(shared: &Arc<Shared>, router: &Router) {
+    let asked = shared.clone();
+    router.route(move |_: WhichEra, _| std::future::ready(Ok(asked.follower())));
+    route_to_the_end(shared, router, Shared::enter);
+    route_to_the_end(shared, router, Shared::let_in);
+    route_to_the_end(shared, router, Shared::inspect);
+}
+
+/// The call is served even if its caller gives up. A save that was left running could undo a later one.
+fn route_to_the_end<C: Call, F>(shared: &Arc<Shared>, router: &Router, serve: fn(Arc<Shared>, C) -> F)
+where
+    F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+{
+    let shared = shared.clone();
+    router.route(move |call: C, _| {
+        let ((reply, replied), served) = (oneshot::channel(), serve(shared.clone(), call));
+        shared.env.spawn(async move { drop(reply.send(served.await)) });
+        async { replied.await.unwrap_or_else(|_| Err(Refusal::NotReady("the node is stopping".into()))) }
+    });
+}
+
+/// Keeps the list of shards as the map has it.
+pub(super) async fn keep_shards(client: MapClient) {
+    let shared = &*client.0;
+    let Ok(mut map) = client.map().await else { return };
+    loop {
+        let current = map.borrow_and_update().clone();
+        if !note_shards(shared, &current).await {
+            sleep(BARRIER_PATIENCE).await;
+        } else if map.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Returns false if it must be tried again.
+async fn note_shards(shared: &Shared, map: &ClusterMap) -> bool {
+    let Some(era) = shared.era.followed.get() else { return false };
+    let mut next = Shards::default();
+    next.follow(era, map);
+    shared.era.listed.send_replace(Some(next.listed));
+    // A recovery that was cut short is run again, and must then hear of the earlier era's shards. None passes a barrier.
+    let is_new_era = shared.era.saved.lock().await.shards.as_ref().is_some_and(|shards| shards.era != era);
+    if is_new_era && !shared.passes_barrier().await {
+        return false;
+    }
+    let mut saved = shared.era.saved.lock().await;
+    if shared.era.followed.get() != Some(era) {
+        return false;
+    }
+    let mut next = saved.shards.clone().unwrap_or_default();
+    next.follow(era, map);
+    if saved.shards.as_ref() != Some(&next) && !notes::save(&shared.env, notes::SHARDS, next.clone()).await {
+        return false;
+    }
+    saved.shards = Some(next);
+    true
+}
