@@ -55,8 +55,8 @@ pub use search::{
 };
 pub use session::Session;
 pub use status::{
-    IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, NodeUsage, SplitPhase, SplitShard,
-    SplitStatus, Status, Usage, WriterStatus, ZoneShortfall,
+    IndexStatus, LogRetention, MigrationStatus, NodeRole, NodeState, NodeStatus, NodeUsage, SplitPhase,
+    SplitShard, SplitStatus, Status, Usage, WriterStatus, ZoneShortfall,
 };
 pub use vector::{Tokens, Vector, tokens_as_stored};
 pub use waiver::{WaiverRequest, WaiverResponse};

@@ -30,6 +30,9 @@ pub struct Status {
     /// The models that make this cluster's vectors, if it was created with any.
     #[schema(value_type = Option<RecordedModels>)]
     pub models: Option<Models>,
+    /// The number of the formats and rules that the cluster has. An upgrade raises it.
+    #[serde(default)]
+    pub level: u8,
     /// The id that `init` gave the cluster.
     pub cluster: String,
     /// Null unless analysts are kept out.
@@ -40,9 +43,9 @@ pub struct Status {
     /// How many filings are withheld until an admin says whether they are sealed. `/v1/doubts` lists them.
     #[serde(default)]
     pub doubts: u64,
-    /// How many filings are still under an earlier version's rules for words. The cluster splits them again by itself.
+    /// After an upgrade, the sum of the shards' `migration.rows_left`.
     pub documents_to_resplit: u64,
-    /// That work is waiting, because a shard's disk is nearly full.
+    /// A shard's migration is waiting, because its disk is nearly full.
     pub resplit_lacks_room: bool,
 }
 
@@ -162,6 +165,18 @@ pub struct NodeStatus {
     /// A log node that has a vote.
     #[serde(default)]
     pub voter: bool,
+    /// Null unless a shard is rebuilding the keyword files of an earlier version. It answers nothing until then.
+    #[serde(default)]
+    pub migration: Option<MigrationStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MigrationStatus {
+    /// The revisions that the shard stores, held and replaced ones too.
+    pub rows: u64,
+    pub rows_left: u64,
+    /// How much more free disk it needs to go on, or 0.
+    pub lacking_bytes: u64,
 }
 
 /// What this gateway and each shard and log node that answers have used since they started.

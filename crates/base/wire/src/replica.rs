@@ -21,6 +21,15 @@ impl Call for DiskFails {
     type Reply = bool;
 }
 
+/// Asks a shard how far it is with rebuilding the keyword files of an earlier version, if it is doing that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetMigration;
+
+impl Call for GetMigration {
+    const METHOD: u16 = 450;
+    type Reply = Option<tidemark_requests::Migration>;
+}
+
 /// Asks a peer to set its last checkpoint aside for the caller. Asking again replaces it with a newer one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LendFiles {

@@ -70,8 +70,8 @@ function causeOfStaleness({ missing_since, source_time, commit_time }) {
 function* troublesOf({ indexes, nodes, zone_shortfalls, documents_to_resplit, resplit_lacks_room, split }, answer) {
   if (split) yield `The partitions are being split, from ${split.from} to ${split.to}.`;
   if (documents_to_resplit) {
-    const state = resplit_lacks_room ? "wait for free disk to be" : "are being";
-    yield `Older filings ${state} split into words again: ${documents_to_resplit.toLocaleString("en")} left.`;
+    const state = resplit_lacks_room ? "wait for free disk to rebuild" : "are rebuilding";
+    yield `Shards ${state} the keyword index after an upgrade: ${documents_to_resplit.toLocaleString("en")} rows left.`;
   }
   for (const name of INDEXES) {
     const stage = answer?.stages[name];

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, convert::Infallible, io, time::Duration};
 use parking_lot::Mutex;
 use tidemark_core::Index;
 use tidemark_env::{Lane, disk};
+use tidemark_wire::shard::Migration;
 use tidemark_wire::shard::Room;
 use tokio::time::sleep;
 
@@ -35,9 +36,19 @@ struct State {
     stuck: BTreeSet<Task>,
     /// For how many steps in a row any has been.
     steps: u32,
+    /// How far the store is with rebuilding the keyword files of an earlier version, while it does that.
+    migration: Option<Migration>,
 }
 
 impl Health {
+    pub fn migration(&self) -> Option<Migration> {
+        self.0.lock().migration
+    }
+
+    pub fn set_migration(&self, migration: Option<Migration>) {
+        self.0.lock().migration = migration;
+    }
+
     pub fn set_stuck(&self, task: Task, is_stuck: bool) {
         let state = &mut *self.0.lock();
         if is_stuck {

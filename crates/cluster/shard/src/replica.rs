@@ -40,10 +40,6 @@ pub(crate) struct State {
     /// It has missed an erasure, or has yet to learn that it has not.
     pub owes_erasure: bool,
     pub room: Room,
-    /// As last counted, which is every second or so.
-    pub documents_to_resplit: u64,
-    /// The last keyword commit with a directive that no child can carry out, of those that it has met since it opened.
-    pub children_start_at: Commit,
     /// The whole cluster's bytes in the batches that are sealed and not yet applied.
     pub waiting_bytes: PerIndex<u64>,
     /// Dense puts must wait for this replica's trainer.
@@ -102,8 +98,7 @@ impl Replica {
             caught_up: false,
             owes_erasure: true,
             room: Room::default(),
-            documents_to_resplit: store.documents_to_resplit(),
-            children_start_at: Commit::ZERO,
+
             waiting_bytes: PerIndex::default(),
             awaits_cells: false,
             is_vocabulary_full: false,

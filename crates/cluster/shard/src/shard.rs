@@ -7,6 +7,7 @@ use tidemark_core::{Index, Partition, PerIndex, SlotRange};
 use tidemark_env::{Disk, Env, Lane};
 use tidemark_log::LogClient;
 use tidemark_map::MapClient;
+
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,

@@ -25,7 +25,6 @@ use crate::{
     listing::KeptVerdicts,
     shapes::{Shapes, ShapesDraft},
     sweep::{Codes, Column},
-    term,
     words::{WordIndex, WordIndexDraft},
 };
 
@@ -155,16 +154,6 @@ impl FieldsSegment {
                 self.unnoted_field(name).map(|field| field.words(&|| Ok(())));
             }
         }
-    }
-
-    /// Whether a field has a number that may be a long whole one, rounded as 0.2.0 and earlier stored those.
-    pub fn may_have_rounded_numbers(&self) -> bool {
-        self.fields().any(|field| {
-            let first_of = |kind: u8| field.seek(0..field.term_count, |term| term < &[kind][..]);
-            let mut numbers = first_of(term::NUMBER)..first_of(term::TEXT);
-            let extremes = [numbers.next(), numbers.next_back()];
-            extremes.into_iter().flatten().any(|place| term::to_scalar(field.term(place)).may_be_rounded())
-        })
     }
 
     /// The memory that its fields take before any filter has used them.

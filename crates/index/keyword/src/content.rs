@@ -75,13 +75,13 @@ pub fn encode(text: &str, fields_json: &str) -> Bytes {
     let frame = COMPRESSORS
         .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
     let frame = frame.expect("any text compresses");
-    assemble(&frame, fields_json)
+    assemble(&frame, fields_json.as_bytes())
 }
 
 /// The content of a put whose text is compressed already.
-pub(crate) fn assemble(frame: &[u8], fields_json: &str) -> Bytes {
+pub(crate) fn assemble(frame: &[u8], fields_json: &[u8]) -> Bytes {
     let fields_length = (fields_json.len() as u32).to_le_bytes();
-    [&[VERSION][..], &fields_length, fields_json.as_bytes(), frame].concat().into()
+    [&[VERSION][..], &fields_length, fields_json, frame].concat().into()
 }
 
 /// zstd takes the dictionary's tables for a short text however badly they fit, and they give long codes to the bytes that
@@ -130,13 +130,11 @@ pub(crate) fn frame_of(stored: &[u8]) -> &[u8] {
 
 /// The size of a put's fields and unpacked text, which is what indexing it costs. Zero if the content is malformed.
 pub fn text_bytes(content: &[u8]) -> usize {
-    split(content)
-        .and_then(|(fields, stored)| Ok(fields.len() + unpacked_bytes(frame_of(stored))?))
-        .unwrap_or(0)
+    split(content).and_then(|(fields, stored)| Ok(fields.len() + unpacked_bytes(stored)?)).unwrap_or(0)
 }
 
-fn unpacked_bytes(frame: &[u8]) -> Result<usize, Damaged> {
-    let size = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
+pub(crate) fn unpacked_bytes(stored: &[u8]) -> Result<usize, Damaged> {
+    let size = zstd::zstd_safe::get_frame_content_size(frame_of(stored)).ok().flatten();
     size.filter(|&size| size <= MAX_TEXT_BYTES as u64).map(|size| size as usize).ok_or(MALFORMED)
 }
 

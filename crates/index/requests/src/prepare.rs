@@ -24,8 +24,6 @@ pub struct Prepared {
     pub statistics: Option<Statistics>,
     /// The codebooks that the dense commit's rows are filed under.
     pub generations: Vec<Generation>,
-    /// Whether approximate dense answers at these commits would change if the partitions were split.
-    pub dense_depends_on_partitions: bool,
     /// Under the deletes up to the pinned commits only.
     pub gaps: OldestGaps,
 }

@@ -21,8 +21,6 @@ pub struct Progress {
     /// Every commit from here to `applied` is readable.
     pub oldest: Commits,
     pub documents: PerIndex<u64>,
-    /// How many keyword documents are still under earlier rules for words.
-    pub documents_to_resplit: u64,
     /// How many documents have a row that a doubt withholds, as of `sealed`.
     pub doubts: u64,
     /// How many of those for a seal or a finding of an earlier release.
@@ -39,6 +37,16 @@ pub struct Progress {
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that only holds keep.
     pub held_bytes: u64,
+}
+
+/// How far a shard is with rebuilding the keyword files of an earlier version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Migration {
+    /// Dead ones too.
+    pub rows: u64,
+    pub rows_left: u64,
+    /// How much more free disk it needs to go on, or 0.
+    pub lacking_bytes: u64,
 }
 
 /// What a disk still has space for. As it fills, new holds go first and then puts; deletes never.

@@ -34,7 +34,7 @@ impl Assignments {
         let is_for_rows = |it: &[u8]| Removals::decode(it).is_some() || FirstArrivals::decode(it).is_some();
         for directive in directives.iter().filter(|it| !is_for_rows(it)) {
             match assignment.apply(directive, &self.codebooks, dims) {
-                Effect::Ignored | Effect::Tuned => {}
+                Effect::Ignored => {}
                 Effect::Installed(codebook) => drop(self.codebooks.insert(codebook.generation(), codebook)),
                 Effect::Moved(moved) => moves.push(moved),
                 Effect::Unreadable(version) => {

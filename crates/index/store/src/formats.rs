@@ -23,11 +23,6 @@ pub trait IndexFormat: Format {
     /// Merging this many bytes takes as long as one more segment adds to a search.
     const VISIT_BYTES: u64;
 
-    /// Whether it should be rewritten, though it answers rightly as it is.
-    fn is_outdated(&self) -> bool {
-        false
-    }
-
     /// The row as a client reads it.
     fn read(&self, row: u32) -> Content;
 
@@ -50,7 +45,7 @@ pub struct KeywordFormat {
 
 /// Building takes up to 40 times the size of the texts and fields, if all their words or names differ. Merging takes
 /// little more than its result. So more than this is built in parts.
-const PART_BYTES: usize = 16 << 20;
+pub(crate) const PART_BYTES: usize = 16 << 20;
 
 impl KeywordFormat {
     fn build_whole(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
@@ -65,7 +60,7 @@ impl KeywordFormat {
         part_bytes: usize,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<Vec<u32>> {
-        let ranges = cut(contents, part_bytes);
+        let ranges = cut(contents.iter().map(|content| tidemark_keyword::text_bytes(content)), part_bytes);
         if ranges.len() <= 1 {
             return Self::build_whole(contents, out);
         }
@@ -89,10 +84,9 @@ impl KeywordFormat {
 }
 
 /// Runs of puts that each have at most `part_bytes`, or only one put.
-fn cut(contents: &[Bytes], part_bytes: usize) -> Vec<Range<usize>> {
+pub(crate) fn cut(sizes: impl Iterator<Item = usize>, part_bytes: usize) -> Vec<Range<usize>> {
     let (mut parts, mut bytes) = (Vec::<Range<usize>>::new(), 0);
-    for (place, content) in contents.iter().enumerate() {
-        let size = tidemark_keyword::text_bytes(content);
+    for (place, size) in sizes.enumerate() {
         match parts.last_mut() {
             Some(part) if bytes + size <= part_bytes => (part.end, bytes) = (place + 1, bytes + size),
             _ => {
@@ -118,10 +112,7 @@ impl Format for KeywordFormat {
     }
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
-        let (mut fields, text) = (FieldsSegment::open(sections)?, KeywordSegment::open(sections)?);
-        if fields.may_have_rounded_numbers() {
-            fields = index_fields_again(&text)?;
-        }
+        let (text, fields) = (KeywordSegment::open(sections)?, FieldsSegment::open(sections)?);
         let fields_bytes = fields.sizes().map(|(name, bytes)| name.len() + bytes).sum();
         Ok(Self { text, fields, fields_bytes })
     }
@@ -131,25 +122,12 @@ impl Format for KeywordFormat {
     }
 }
 
-/// From the rows' JSON, which has every digit. The result stays in memory until a merge writes it.
-fn index_fields_again(text: &KeywordSegment) -> Result<FieldsSegment, Damaged> {
-    let mut bytes = Vec::new();
-    let mut out = SectionWriter::new(&mut bytes);
-    let built = FieldsSegment::build((0..text.rows()).map(|row| text.fields(row)), &mut out);
-    built.and_then(|()| out.finish()).expect("memory takes any write");
-    FieldsSegment::open(&Sections::open(bytes.into())?)
-}
-
 impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
     const COLD_SECTIONS: &[&str] = &["k.texts", "k.fields", "s.keys", "s.vcols", "s.vers", "s.ids"];
     const IDLE_SECTIONS: &[&str] = &["s.vcols", "s.vers", "s.revs"];
     const GROWTH: u64 = 7;
     const VISIT_BYTES: u64 = 2000;
-
-    fn is_outdated(&self) -> bool {
-        self.text.is_outdated()
-    }
 
     fn read(&self, row: u32) -> Content {
         Content::Keyword { text: self.text.text(row), fields: self.text.fields(row).into() }
@@ -200,7 +178,6 @@ impl IndexFormat for TokenSegment {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::{Condition, Filter, Scalar};
 
     use super::*;
 
@@ -225,7 +202,7 @@ mod tests {
             tidemark_keyword::encode(&format!("w{row} {}", "lien ".repeat(row * 7 % 10)), &fields)
         };
         let contents = Vec::from_iter((0..100).map(content));
-        assert!(cut(&contents, 500).len() > 5);
+        assert!(cut(contents.iter().map(|content| tidemark_keyword::text_bytes(content)), 500).len() > 5);
         let [whole, in_parts] = [usize::MAX, 500].map(|part_bytes| {
             let mut file = Vec::new();
             let mut out = SectionWriter::new(&mut file);
@@ -235,25 +212,5 @@ mod tests {
         });
         assert_eq!(whole.0, in_parts.0);
         assert!(whole.1 == in_parts.1);
-    }
-
-    #[test]
-    fn a_long_number_that_an_earlier_release_rounded_is_found_by_all_its_digits() {
-        let cases = ["9400111899223197428490", "9400111899223197428491"];
-        let contents = cases.map(|case| tidemark_keyword::encode("a", &format!(r#"{{"case": {case}}}"#)));
-        let mut file = Vec::new();
-        let mut out = SectionWriter::new(&mut file);
-        let order = KeywordSegment::build(&contents, &mut out).unwrap();
-        FieldsSegment::build([r#"{"case": 9.400111899223197e21}"#; 2], &mut out).unwrap();
-        out.finish().unwrap();
-
-        let segment = KeywordFormat::open(&Sections::open(file.into()).unwrap()).unwrap();
-        let filter = Filter(vec![("case".into(), Condition::AnyOf(vec![Scalar::Text(cases[1].into())]))]);
-        assert_eq!(
-            Vec::from_iter(
-                segment.fields.matcher(&filter, &|| false).unwrap().rows().ones().map(|row| order[row])
-            ),
-            [1]
-        );
     }
 }

@@ -49,4 +49,4 @@ pub use lending::Exported;
 pub use shelf::{Folders, Shelf};
 pub use store::{Layout, RECOVERIES_FILE, Store, Tier};
 pub use tombstones::ColdLayout;
-pub use write::{Built, Decided, Resplit, Resplitting};
+pub use write::{Built, Decided};

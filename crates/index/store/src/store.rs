@@ -105,6 +105,7 @@ pub struct Store {
 impl Store {
     /// Opens each index at its last checkpoint, or empty if it has none.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
+        Self::migrate(&disk, &config, None, &|_| ())?;
         let guard = Arc::new(Guard::new(disk.clone()));
         index::checked(&guard, || Self::read_files(disk, guard.clone(), config))?
     }

@@ -15,15 +15,13 @@ mod quantize;
 mod token;
 mod train;
 
-pub use cells::{
-    Assignment, Codebook, CodebookVersion, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach,
-};
+pub use cells::{Assignment, Codebook, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach};
 pub use closeness::{is_close_dense, is_close_tokens};
 pub use crew::Crew;
 pub use dense::{
     ANY_TAG, Band, Brief, Card, CardQuery, CellTable, DenseCollector, DenseSearch, DenseSegment, Explored,
-    Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Standing, Subset, Survey,
-    TableView, TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
+    Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset, Survey, TableView,
+    TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens, encode_tokens_in, reduce_tokens};

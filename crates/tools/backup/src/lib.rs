@@ -6,7 +6,7 @@
 
 mod age;
 mod archive;
-mod before_split;
+
 mod cluster;
 mod contents;
 mod copy;

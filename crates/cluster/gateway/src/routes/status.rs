@@ -3,23 +3,22 @@
 //! It is needed most when parts are down, so each source gets a short time, and what is last known
 //! stands in for one that does not answer.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::{join, join_all, join3, join5};
 use tidemark_api::{
-    ApiError, IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, SplitPhase, SplitShard,
-    SplitStatus, Status, WriterStatus, ZoneShortfall,
+    ApiError, IndexStatus, LogRetention, MigrationStatus, NodeRole, NodeState, NodeStatus, SplitPhase,
+    SplitShard, SplitStatus, Status, WriterStatus, ZoneShortfall,
 };
-use tidemark_core::{Commit, CommitStamp, Index, Partitioning, PerIndex};
+use tidemark_core::{Commit, CommitStamp, Index, Level, Partitioning, PerIndex};
 use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address,
     log::{CopiesStatus, IsReady, SequencerStatus},
     map::{self, ClusterMap, Member, Role, Vitals},
-    replica::DiskFails,
-    shard::Progress,
-    shard::Room,
+    replica::{DiskFails, GetMigration},
+    shard::{Migration, Progress},
 };
 use tokio::time::Instant;
 
@@ -52,9 +51,9 @@ pub(super) async fn look(
     let Services { cluster, settings, rpc, keeper, map, log, shards, views, .. } = services;
     let (map, deadline) = (map.borrow().clone(), Instant::now() + PATIENCE);
     let sequencers = for_each_index(|index| async move { log.status(index, deadline).await.ok() });
-    let ((sequencers, copies), drained, logs, (vitals, strangers), ()) = join5(
+    let ((sequencers, copies), (drained, migrations), logs, (vitals, strangers), ()) = join5(
         join(sequencers, for_each_index(|index| log.copies(index, deadline))),
-        drained(log, rpc, &map, deadline),
+        join(drained(log, rpc, &map, deadline), migrations(rpc, &map, deadline)),
         log_states(rpc, &map, deadline),
         join(keeper.all_vitals(deadline), keeper.awaiting_adoption(deadline)),
         shards.refresh(deadline),
@@ -64,20 +63,18 @@ pub(super) async fn look(
     let saved = PerIndex::from_fn(|index| saved(services, index, survey, sequencers[index].as_ref()));
     let status = Status {
         doubts: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts).sum(),
-        documents_to_resplit: survey
-            .furthest(Index::Keyword)
-            .flatten()
-            .map(|it| it.documents_to_resplit)
-            .sum(),
-        resplit_lacks_room: survey.reports().any(|it| it.documents_to_resplit > 0 && it.room < Room::Holds),
+        documents_to_resplit: migrations.values().map(|it| it.rows_left).sum(),
+        resplit_lacks_room: migrations.values().any(|it| it.lacking_bytes > 0),
+        level: Level::NEWEST.number(),
         indexes: PerIndex::from_fn(|index| {
             index_status(services, index, survey, saved[index], sequencers[index].as_ref(), &copies[index])
         }),
         nodes: map
             .members
             .iter()
-            .map(|member| {
-                node_status(
+            .map(|member| NodeStatus {
+                migration: migrations.get(&member.address).copied(),
+                ..node_status(
                     member,
                     map.serving(),
                     vitals.get(&member.address),
@@ -157,6 +154,17 @@ async fn drained(log: &LogClient, rpc: &Rpc, map: &ClusterMap, deadline: Instant
         can_stop.then_some(member.address)
     });
     join_all(drained).await.into_iter().flatten().collect()
+}
+
+/// The shards that are rebuilding the keyword files of an earlier version.
+async fn migrations(rpc: &Rpc, map: &ClusterMap, deadline: Instant) -> BTreeMap<Address, MigrationStatus> {
+    let opening = map.with_role(Role::Shard).filter(|node| node.state == map::NodeState::CatchingUp);
+    let asked = opening.map(|node| async move {
+        let Migration { rows, rows_left, lacking_bytes } =
+            rpc.call(&node.address, &GetMigration, deadline).await.ok()??;
+        Some((node.address.clone(), MigrationStatus { rows, rows_left, lacking_bytes }))
+    });
+    join_all(asked).await.into_iter().flatten().collect()
 }
 
 /// The newest commit that anyone has told of.
@@ -268,5 +276,6 @@ fn node_status(
         draining: member.draining,
         drained: member.draining && drained.contains(&member.address),
         voter: member.voter,
+        migration: None,
     }
 }

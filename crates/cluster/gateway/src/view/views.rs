@@ -1,7 +1,6 @@
 //! Pins a request to three commits, and pins it afresh if nobody can serve them.
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };

@@ -20,7 +20,7 @@ use tidemark_core::{
     record::{Changes, Record},
 };
 use tidemark_env::Lane;
-use tidemark_store::{Built, Decided, Resplitting, Store, StoreError, Tier};
+use tidemark_store::{Built, Decided, Store, StoreError, Tier};
 use tidemark_vector::filing_backlog;
 use tokio::{
     sync::{Mutex, Semaphore, mpsc},
@@ -52,14 +52,13 @@ fn batch_bytes(step: &Step) -> u64 {
     step.iter().map(|(record, _)| record.batch_bytes()).sum()
 }
 
-/// Cuts a step between its commits, and gives each part's size. A commit that resplits rows begins a part.
-fn cut(store: &Store, step: Step) -> Vec<(Step, usize)> {
+/// Cuts a step between its commits, and gives each part's size.
+fn cut(step: Step) -> Vec<(Step, usize)> {
     let mut parts: Vec<(Step, usize)> = Vec::new();
     for commit in step {
-        let resplit = store.resplit_in(&commit.1);
-        let bytes = text_bytes(&commit.1) + resplit.as_ref().map_or(0, Resplitting::text_bytes);
+        let bytes = text_bytes(&commit.1);
         match parts.last_mut() {
-            Some((part, total)) if resplit.is_none() && (bytes == 0 || *total + bytes <= STEP_TEXT_BYTES) => {
+            Some((part, total)) if bytes == 0 || *total + bytes <= STEP_TEXT_BYTES => {
                 part.push(commit);
                 *total += bytes;
             }
@@ -146,13 +145,6 @@ impl Applier<'_> {
         let build = async {
             let (room, turn) = (&room, &turn);
             let decide = move |(step, bytes): (Step, usize)| async move {
-                if let Some(resplit) = self.replica.store.resplit_in(&step[0].1) {
-                    if matches!(resplit, Resplitting::Oldest { .. }) {
-                        self.replica.update(|state| state.children_start_at = step[0].0.stamp.commit);
-                    }
-                    // All the room is free only once the steps before this one have been published.
-                    drop(room.acquire_many(TEXT_BYTES_IN_HAND as u32).await);
-                }
                 let place = room
                     .acquire_many(bytes.clamp(1, TEXT_BYTES_IN_HAND) as u32)
                     .await
@@ -161,8 +153,7 @@ impl Applier<'_> {
                 let place = (place, batch_bytes(&step));
                 Ok((self.run(OWN_LANE, |store| store.decide_keyword(step)).await?, place))
             };
-            let decided =
-                steps.flat_map(|step| stream::iter(cut(&self.replica.store, step))).then(decide).boxed();
+            let decided = steps.flat_map(|step| stream::iter(cut(step))).then(decide).boxed();
             let in_hand = 1 + self.shard.env.load(Lane::CatchUp).threads;
             let build = move |(step, place)| async move {
                 Ok::<_, StoreError>((self.build(step, turn).await?, place))

@@ -8,7 +8,7 @@
 mod courier;
 mod custody;
 mod debts;
-mod early_copies;
+
 mod handover;
 mod kept;
 mod parcels;
@@ -88,6 +88,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         let disk = shard.env.disk();
         let open = async {
             parking::fetch_back(shard).await?;
+            resplit::migrate(shard, config).await?;
             shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await
         };
         let opened = open.await.map_err(Ended::from);
@@ -208,9 +209,6 @@ async fn serve(shard: &Shard, replica: &Arc<Replica>, cleaned: Option<Cleaned>) 
     if let Err(ended) = ancestry::check(shard, replica).await {
         return ended;
     }
-    if early_copies::must_be_replaced(shard, replica.partition).await {
-        return Ended::Empty;
-    }
     let mut tasks = vec![
         // First, so that the replica has parents before it asks for anything.
         tree::keep_place(shard, replica).boxed(),
@@ -220,7 +218,6 @@ async fn serve(shard: &Shard, replica: &Arc<Replica>, cleaned: Option<Cleaned>) 
         upkeep::scrub(shard, replica).boxed(),
         erasure::erase(shard, replica, cleaned).boxed(),
         training::train(shard, replica).boxed(),
-        resplit::resplit(shard, replica).boxed(),
         // A large merge lasts for many checkpoints, whose files would slow the gathering stages.
         upkeep::compact(shard, replica, Index::Keyword, Tier::NewFiles).boxed(),
         upkeep::compact(shard, replica, Index::Dense, Tier::NewFiles).boxed(),

@@ -21,7 +21,6 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::early_copies::note_new_copy;
 use crate::{follow::tree, health::Task, peers::loans::IDLE_LIMIT, shard::Shard};
 
 /// The kernel gives a file huge pages only if it is written in whole ones.
@@ -185,9 +184,6 @@ impl PeerCopy<'_> {
             if pass == 0 {
                 tracing::info!(%peer, bytes = files.iter().map(|file| file.bytes).sum::<u64>(), "copying from a peer");
                 shard.on_disk(Store::wipe).await?;
-                if shard.partition().is_some_and(|partition| partition.factor > 1) {
-                    shard.on_disk(note_new_copy).await?;
-                }
             }
             for LentFile { name, .. } in have.extract_if(.., |file| !files.contains(file)).collect::<Vec<_>>()
             {

@@ -10,7 +10,7 @@ use tidemark_rpc::Router;
 use tidemark_wire::{
     Refusal,
     recovery::GetLacks,
-    replica::DiskFails,
+    replica::{DiskFails, GetMigration},
     shard::{GetCodebook, GetProgress, GetUsage, Load, Progress, WatchProgress},
 };
 use tokio::time::{Instant, timeout_at};
@@ -30,6 +30,7 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, async |shard, _: GetProgress, _| Ok(progress(&shard, &*shard.open_replica()?)));
     shard.route(router, async |shard, GetLacks, _| Ok(shard.open_replica()?.state().lacks));
     shard.route(router, async |shard, DiskFails, _| Ok(shard.health.is_failing()));
+    shard.route(router, async |shard, GetMigration, _| Ok(shard.health.migration()));
     shard.route(router, async |shard, _: GetUsage, _| Ok(shard.meter.usage()));
     shard.route(router, async |shard, request: GetCodebook, _| {
         Ok(shard.open_replica()?.store.codebook(request.generation))
@@ -44,7 +45,7 @@ fn progress(shard: &Shard, replica: &Replica) -> Progress {
         awaits_cells: state.awaits_cells,
         is_vocabulary_full: state.is_vocabulary_full,
         memory_bytes: shard.config.memory_bytes,
-        documents_to_resplit: state.documents_to_resplit,
+
         ..replica.store.progress()
     }
 }

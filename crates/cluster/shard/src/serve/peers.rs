@@ -10,16 +10,13 @@ use tidemark_wire::{
 };
 use tokio::time::sleep_until;
 
-use crate::{resplit, shard::Shard};
+use crate::shard::Shard;
 
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, async |shard, request: LendFiles, _| {
         let replica = shard.ready_replica()?;
         if !replica.slots.covers(request.slots) {
             return Err(Refusal::NotReady("the shard holds another partition".into()));
-        }
-        if request.slots != replica.slots {
-            resplit::ensure_saved(&replica)?;
         }
         replica.loans.reserve(request.loan, replica.store.erased())?;
         let lend = move || {

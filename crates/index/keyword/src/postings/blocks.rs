@@ -93,11 +93,9 @@ impl<'a> Blocks<'a> {
 
     /// Leaves `reader` at the end of the list, or past it.
     #[inline]
-    pub(super) fn read(reader: &mut Reader<'a>, count: usize, segment_rows: u32, has_bounds: bool) -> Self {
+    pub(super) fn read(reader: &mut Reader<'a>, count: usize, segment_rows: u32) -> Self {
         let entries = (count - 1) / BLOCK;
         let (last_rows, ends): (_, &[U32]) = (reader.array(entries), reader.array(entries));
-        // A bound for each block, which no search reads.
-        reader.array::<u8>(if has_bounds && entries > 0 { entries + 1 } else { 0 });
         let packed = reader.0;
         // Where the last block really starts is in the table, but reading that would wait for memory.
         let at_most = entries + 1 + (count * (segment_rows.max(1).ilog2() as usize + 1)).div_ceil(8);

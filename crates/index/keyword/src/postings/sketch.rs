@@ -89,9 +89,6 @@ pub(crate) struct Stretch<'a> {
 }
 
 impl<'a> Sketch<'a> {
-    /// Names the stored form, and which lists have one. Files with another get their sketches made in memory.
-    pub const LAYOUT: u32 = 2;
-
     /// Whether a list of `count` postings is swept as a sketch. Every list with a bitmap is.
     #[inline]
     pub fn suits(count: usize, rows: u32) -> bool {

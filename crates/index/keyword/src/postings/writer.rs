@@ -36,7 +36,6 @@ impl NewList<'_> {
             middling += tf as usize * usize::from(width == 2);
         }
         push_varint(out, rows.len() << 1 | usize::from(dense));
-        out.push(0);
         for number in [large, positions_at, narrow, middling] {
             push_varint(out, number);
         }

@@ -132,7 +132,6 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     let lengths = Lengths::write(&Vec::from_iter(filings.iter().map(|filing| filing.length)), out)?;
     Column::write(FIELDS, filings.iter().map(|filing| filing.fields.as_bytes()), out)?;
     Column::write(TEXTS, filings.iter().map(|filing| filing.frame), out)?;
-    super::earlier::write(std::iter::empty(), out)?;
 
     let order = texts.vocabulary.sorted();
     // The keys are gathered now, while the sort has left them in the cache.

@@ -67,6 +67,10 @@ impl Column {
         (start / 64..end.div_ceil(64)).for_each(|line| prefetch(self.strings.unnoted(), 64 * line));
     }
 
+    pub fn rows(names: Names, sections: &Sections) -> Result<u32, Damaged> {
+        Ok(sections.paged(names[1])?.count::<U40>() as u32)
+    }
+
     pub fn open(names: Names, sections: &Sections, rows: u32) -> Result<Self, Damaged> {
         let column = Self { strings: sections.paged(names[0])?, ends: sections.paged(names[1])? };
         let ends: &[U40] = column.ends.entries(0..column.ends.count::<U40>());

@@ -38,10 +38,6 @@ pub(super) fn merge(
     let lengths = Lengths::write(&Vec::from_iter(origins.iter().map(length)), out)?;
     Column::merge(FIELDS, &origins, |origin| &source(origin).fields, out)?;
     Column::merge(TEXTS, &origins, |origin| &source(origin).texts, out)?;
-    super::earlier::write(
-        origins.iter().map(|it| source(it).under_earlier_rules.contains(it.row as usize)),
-        out,
-    )?;
     let segments = Vec::from_iter(inputs.iter().map(|input| input.0));
     wide(
         #[inline(always)]

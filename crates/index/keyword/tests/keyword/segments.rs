@@ -7,7 +7,7 @@ use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{Commit, limits::MAX_TEXT_BYTES};
 use tidemark_keyword::{Change, KeywordSegment, Tally, encode, fields_of};
-use tidemark_segment::{Damaged, Format, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Format, SectionWriter};
 use tidemark_text::{Query, Syntax, words};
 
 use crate::support::*;
@@ -84,34 +84,6 @@ fn a_merge_of_hundreds_of_segments_keeps_every_posting_and_position() {
             let query = Query::parse(&text, Syntax::Legal).unwrap();
             assert_eq!(searchers[0].best(&query, 200), searchers[1].best(&query, 200), "{text}");
         }
-    }
-}
-
-#[test]
-fn a_file_without_sketches_answers_alike_and_a_merge_brings_it_up_to_date() {
-    let random = &mut StdRng::seed_from_u64(5);
-    let texts = Vec::from_iter((0..3000).map(|document| random_text(random, 300, 5 + document % 40)));
-    let current = one_segment(&texts);
-    let mut file = Vec::new();
-    let mut out = SectionWriter::new(&mut file);
-    KeywordSegment::merge(&[(&current[0].segment, &current[0].rows(|_| true))], &mut out).unwrap();
-    out.finish().unwrap();
-    let name = file.windows(8).rposition(|name| name == b"k.sketch").unwrap();
-    file[name] = b'x';
-    let (body, checksum) = file.split_last_chunk_mut().unwrap();
-    *checksum = crc32fast::hash(body).to_le_bytes();
-    let segment = KeywordSegment::open(&Sections::open(file.into()).unwrap()).unwrap();
-    let outdated = [Part { segment, documents: current[0].documents.clone() }];
-    let rewritten = [Part::merge(&outdated, |_| true)];
-    assert_eq!(
-        [&current[..], &outdated, &rewritten].map(|it| it[0].segment.is_outdated()),
-        [false, true, false]
-    );
-
-    for text in (1..20).map(|words| random_text(random, 300, words)) {
-        let query = Query::parse(&text, Syntax::Plain).unwrap();
-        let best = |parts: &[Part]| Searcher::new(parts, &[true; 3000]).best(&query, 20);
-        assert_eq!([best(&outdated), best(&rewritten)], [best(&current), best(&current)], "{text}");
     }
 }
 

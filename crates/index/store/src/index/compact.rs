@@ -238,7 +238,6 @@ impl<F: IndexFormat> IndexStore<F> {
                 kept_bytes: segment.bytes - garbage_bytes,
                 garbage_bytes,
                 searched_bytes: searches[place] * F::VISIT_BYTES,
-                is_outdated: segment.format.is_outdated(),
             }
         };
         places.map(weigh).collect()

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, Level};
 use tidemark_env::{
     Disk, File,
     disk::{ends_in_checksum, folder_of},
@@ -20,8 +20,9 @@ use crate::{Store, StoreError, config::Shape, retention::Retention, timeline::Ti
 
 pub const FOLDER: &str = "store";
 /// Of manifests and codebook files. Segments carry their own. Version 2 is laid out as 1 is, but may name files that
-/// a program which reads only version 1 would take for damaged. Version 3 adds the waivers' times, and version 4 `cooled`.
-pub const VERSION: u32 = 4;
+/// a program which reads only version 1 would take for damaged. Version 3 adds the waivers' times, version 4 `cooled`,
+/// and version 5 `words`.
+pub const VERSION: u32 = 5;
 
 /// One checkpoint of one index. Replacing this file is what makes the checkpoint happen.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,9 +43,14 @@ pub struct Manifest {
     /// The segments rely on the cold store for the tombstones up to this commit.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     pub cooled: Commit,
+    /// The rules for words that all its keyword segments have. Until then it is an earlier number, or 0.
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    pub words: u8,
 }
 
 impl Manifest {
+    pub const NEWEST_WORDS: u8 = Level::NEWEST.formats().words;
+
     pub fn empty(shape: Shape) -> Self {
         Self {
             shape,
@@ -56,6 +62,7 @@ impl Manifest {
             erased: Commit::ZERO,
             waiver_times: WaiverTimes::default(),
             cooled: Commit::ZERO,
+            words: Self::NEWEST_WORDS,
         }
     }
 

@@ -16,8 +16,6 @@ pub struct Weight {
     pub garbage_bytes: u64,
     /// What searches have spent on one segment since this one began, as the bytes that merging does in that time.
     pub searched_bytes: u64,
-    /// It is in an older form, which costs memory or time.
-    pub is_outdated: bool,
 }
 
 /// What merging a run of segments would write, if it may be merged.
@@ -91,10 +89,7 @@ pub fn on_disk(
         most_wasteful(weights, free_bytes, max_garbage_percent).map(|place| widen(weights, place, limit));
     // The cheaper goes first, so that small files don't pile up while garbage is collected, nor the reverse.
     let runs = by_size.into_iter().chain(by_garbage);
-    runs.min_by_key(|run| output_bytes(&weights[run.clone()], u64::MAX)).or_else(|| {
-        let is_due = |weight: &Weight| weight.is_outdated && weight.kept_bytes <= free_bytes / 2;
-        weights.iter().rposition(is_due).map(|place| widen(weights, place, limit))
-    })
+    runs.min_by_key(|run| output_bytes(&weights[run.clone()], u64::MAX))
 }
 
 /// How far merging is behind: 1 at the most that a store which keeps up should have waiting.
@@ -172,7 +167,7 @@ mod tests {
     const SPAN: Span = Span { first: Commit(1), last: Commit(1) };
 
     fn weight(kept_bytes: u64, garbage_bytes: u64) -> Weight {
-        Weight { span: SPAN, kept_bytes, garbage_bytes, searched_bytes: 0, is_outdated: false }
+        Weight { span: SPAN, kept_bytes, garbage_bytes, searched_bytes: 0 }
     }
 
     #[test]
@@ -226,14 +221,6 @@ mod tests {
         let files = |searched_bytes| [60, 5, 99].map(|kept| Weight { searched_bytes, ..weight(kept, 0) });
         assert_eq!(on_disk(&files(100), 7, 100, u64::MAX, 15), None);
         assert_eq!(on_disk(&files(130), 7, 100, u64::MAX, 15), Some(0..2));
-    }
-
-    #[test]
-    fn an_outdated_file_is_rewritten_when_nothing_else_is_due_and_there_is_room() {
-        let outdated = Weight { is_outdated: true, ..weight(90, 0) };
-        assert_eq!(on_disk(&[outdated, weight(90, 0)], 3, 100, u64::MAX, 15), Some(0..1));
-        assert_eq!(on_disk(&[outdated, weight(50, 40)], 3, 100, u64::MAX, 15), Some(1..2));
-        assert_eq!(on_disk(&[outdated, weight(90, 0)], 3, 100, 150, 15), None);
     }
 
     #[test]

@@ -180,7 +180,7 @@ impl File {
 }
 
 /// Does `work` on every item, the heaviest first, on this thread and others. The results are in the items' order.
-fn spread<T: Send, R: Send + 'static>(
+pub(super) fn spread<T: Send, R: Send + 'static>(
     threads: usize,
     items: impl IntoIterator<Item = T>,
     weight: impl Fn(&T) -> u64,

@@ -20,7 +20,6 @@ impl Store {
                 stamps: reader.stamps(),
                 statistics: statistics.transpose()?,
                 generations: assignment.generations(),
-                dense_depends_on_partitions: assignment.depends_on_partitions(&assignments.codebooks),
                 gaps: request.gaps.map(|wanted| reader.oldest_gaps(wanted)).transpose()?.unwrap_or_default(),
             })
         })

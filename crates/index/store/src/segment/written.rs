@@ -1,6 +1,7 @@
 //! The put since which the index has held each row's revision and content, which is what a search with `since` goes by.
 //!
-//! For most rows that is their own. A row that the store moves to a new codebook, or resplits, is born again, and keeps
+//! For most rows that is their own. A row that the store moves to a new codebook, or that an earlier version split into words again, is born again, and keeps
+//!
 //! its writer's commit here. So does one that a writer puts again unchanged. Only a segment that has such a row has the sections.
 
 use std::io;

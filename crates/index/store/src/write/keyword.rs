@@ -73,25 +73,8 @@ impl Statistics {
 impl Store {
     /// The first stage of [`Self::apply`] for the next keyword commits, of which there must be one at least.
     /// Calls must not overlap, but earlier runs need not have been published.
-    /// A commit that [resplits rows](Self::resplit_in) is the exception. It must be its run's first, and it reads published rows.
-    pub fn decide_keyword(&self, mut commits: Vec<(Record, Changes)>) -> Result<Decided, StoreError> {
-        let (record, changes) = &mut commits[0];
-        let mut written = Vec::new();
-        if let Some(resplit) = self.resplit_in(changes) {
-            assert!(
-                record.may_follow(self.keyword.snapshot().applied.commit),
-                "earlier runs are published before a resplit"
-            );
-            // The reads are verified here, before anything is decided by them.
-            let moved = self.checked(|| self.puts_to_resplit(resplit))?;
-            changes.puts.splice(..0, moved.puts);
-            written = moved.written;
-        }
-        self.checked(|| {
-            let mut steps = steps(&commits);
-            steps[0].moved = &written;
-            Decided { outcome: self.keyword.decide(&steps), commits }
-        })
+    pub fn decide_keyword(&self, commits: Vec<(Record, Changes)>) -> Result<Decided, StoreError> {
+        self.checked(|| Decided { outcome: self.keyword.decide(&steps(&commits)), commits })
     }
 
     /// The second stage, for any number of runs at once and in any order.

@@ -1,12 +1,11 @@
 //! Following the log, and what each index does besides making rows.
 
 mod keyword;
-mod resplit;
 
 use std::sync::Arc;
 
 pub use keyword::{Built, Decided};
-pub use resplit::{Resplit, Resplitting};
+
 use tidemark_core::{
     Commit, DocKey, Index,
     record::{Changes, Put, Record},
@@ -53,11 +52,9 @@ impl Store {
             return;
         }
         let _ = match index {
-            Index::Keyword => {
-                commits.chunk_by(|_, next| self.resplit_in(&next.1).is_none()).try_for_each(|run| {
-                    self.publish_keyword(self.build_keyword(self.decide_keyword(run.to_vec())?)?)
-                })
-            }
+            Index::Keyword => self
+                .decide_keyword(commits.to_vec())
+                .and_then(|decided| self.publish_keyword(self.build_keyword(decided)?)),
             Index::Token => self.checked(|| self.token.apply(&steps(commits), None)),
             // A directive may move rows, and moves read them from published segments.
             Index::Dense => self.checked(|| {

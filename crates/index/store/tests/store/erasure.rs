@@ -152,16 +152,6 @@ fn axis(document: u32) -> [i8; DENSE_DIMS] {
 
 /// Installs a codebook whose first centroid is this, and moves the rows to it.
 fn train(history: &mut History, generation: u32, version: u32, centroid: [u8; DENSE_DIMS]) {
-    train_with_reach(history, generation, version, centroid, Reach::EVERYTHING);
-}
-
-pub fn train_with_reach(
-    history: &mut History,
-    generation: u32,
-    version: u32,
-    centroid: [u8; DENSE_DIMS],
-    reach: Reach,
-) {
     let (mut codebook, mut cells) = (Vec::new(), [0; 16 * 16]);
     for (cell, plane) in (0..).zip(cells.chunks_mut(16)) {
         let values = if cell == 0 { centroid } else { axis(cell).map(|value| value as u8) };
@@ -177,7 +167,7 @@ pub fn train_with_reach(
         out.section("c.long", &1e3_f32.to_le_bytes()).unwrap();
     }
     out.finish().unwrap();
-    let install = Directive::Install { codebook: codebook.into(), reach };
+    let install = Directive::Install { codebook: codebook.into(), reach: Reach::default() };
     let moved = Directive::Move { generation: Generation(generation), below: 256 };
     history.directives = vec![install.encode(), moved.encode()];
     history.commit_to_all([]);

@@ -7,7 +7,7 @@ use tidemark_core::{Commit, Index, View};
 use tidemark_env::MemoryDisk;
 use tidemark_segment::SectionWriter;
 use tidemark_store::{Store, StoreConfig, Tier};
-use tidemark_vector::{CodebookVersion, Directive, Generation, Reach};
+use tidemark_vector::{Directive, Generation, Reach};
 
 use crate::{
     history::{DENSE_DIMS, Filing, History, Op, compact, eager_config, open},
@@ -29,7 +29,7 @@ fn put(random: &mut StdRng, document: u32, revision: u64) -> Op {
 }
 
 /// Moves every row to a codebook of random cells, whose searches stop so soon that they often miss a row.
-fn train(history: &mut History, generation: u32, version: CodebookVersion) {
+fn train(history: &mut History, generation: u32, version: u32) {
     const CELLS: usize = 512;
     let random = &mut StdRng::seed_from_u64(generation.into());
     let mut centroid = || {
@@ -40,7 +40,7 @@ fn train(history: &mut History, generation: u32, version: CodebookVersion) {
     let mut codebook = Vec::new();
     let mut out = SectionWriter::new(&mut codebook);
     for (name, section) in [
-        ("c.header", words(&[version as u32, generation, DENSE_DIMS as u32, 0.7_f32.to_bits()])),
+        ("c.header", words(&[version, generation, DENSE_DIMS as u32, 0.7_f32.to_bits()])),
         ("c.cells", Vec::from_iter((0..CELLS).flat_map(|_| centroid()))),
         ("c.length", words(&[1.5_f32.to_bits(); CELLS])),
         ("c.rules", words(&[0.9_f32.to_bits(), 0, CELLS as u32])),
@@ -49,7 +49,7 @@ fn train(history: &mut History, generation: u32, version: CodebookVersion) {
         out.section(name, &section).unwrap();
     }
     out.finish().unwrap();
-    let install = Directive::Install { codebook: codebook.into(), reach: Reach::EVERYTHING };
+    let install = Directive::Install { codebook: codebook.into(), reach: Reach::default() };
     let moved = Directive::Move { generation: Generation(generation), below: 256 };
     history.directives = vec![install.encode(), moved.encode()];
     history.commit_to_all([]);
@@ -98,7 +98,7 @@ fn cards_change_no_answer_at_any_view_while_rows_are_edited_moved_and_merged() {
         history.floor = history.newest().map(|newest| Commit(newest.0.saturating_sub(10)));
         history.commit(index, ops);
         if revision % 100 == 0 {
-            train(&mut history, revision as u32 / 100, CodebookVersion::NEWEST);
+            train(&mut history, revision as u32 / 100, 7);
         }
         if revision % 70 == 0 {
             holds.push(history.newest());
@@ -159,20 +159,20 @@ fn inexact_by_court(store: &Store, view: View, text: &str) -> [usize; 4] {
 }
 
 #[test]
-fn few_matches_make_a_search_exact_but_not_at_the_commits_of_an_earlier_codebook() {
+fn few_matches_or_an_earlier_codebook_make_a_search_exact() {
     let random = &mut StdRng::seed_from_u64(2);
     let mut history = History::new();
     history.commit_to_all(Vec::from_iter(
         (0..8000).map(|document| filing_of_uneven_courts(random, document, 1)),
     ));
-    train(&mut history, 1, CodebookVersion::Deep);
+    train(&mut history, 1, 5);
     let held = history.view();
-    train(&mut history, 2, CodebookVersion::NEWEST);
+    train(&mut history, 2, 7);
     for (text, sampled_one_in) in CONDITIONS {
         let store = open_with(&MemoryDisk::new(0), sampled_one_in);
         history.feed(&store);
         let before = inexact_by_court(&store, held, text);
-        assert!(before[0] > 0 && before[1] > 0, "{before:?}");
+        assert_eq!(before, [0; 4]);
         let after = inexact_by_court(&store, history.view(), text);
         assert!(after[0] > 0 && after[1..] == [0; 3], "{after:?}");
     }
@@ -191,7 +191,7 @@ fn empty_a_court(text: &str, sampled_one_in: usize) {
     history.commit_to_all(Vec::from_iter(
         (0..8000).map(|document| filing_of_uneven_courts(random, document, 1)),
     ));
-    train(&mut history, 1, CodebookVersion::NEWEST);
+    train(&mut history, 1, 7);
     let mut inexact = Vec::new();
     for first in (600..7600).step_by(500) {
         history.commit_to_all((first..first + 500).map(|document| Op::Delete(document, 1)));

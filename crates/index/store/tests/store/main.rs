@@ -1,5 +1,6 @@
 //! The store, through its public calls alone.
 
+mod aging;
 mod audits;
 mod cell_table;
 mod cold;
@@ -12,10 +13,10 @@ mod exhaustive;
 mod few_matches;
 mod filtered;
 mod history;
-mod later_seals;
 mod layouts;
 mod left_out;
 mod long_texts;
+mod migration;
 mod missing_since;
 mod model;
 mod partitionings;

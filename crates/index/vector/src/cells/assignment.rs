@@ -1,6 +1,6 @@
 //! Which codebook each document is filed under, and how directives change that.
 //!
-//! Under a version 3 codebook, a row that fits its cell badly is a **stray**. It has no cell, and every search scans
+//! A row that fits its cell badly is a **stray**. It has no cell, and every search scans
 //! it. So vectors unlike those that the codebook saw are found from their first commit on, however few they are.
 //! Once strays are many, they get cells of their own, or settle in the nearest.
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::DocKey;
 use tidemark_segment::Damaged;
 
-use super::{Centroids, Codebook, CodebookVersion, Codebooks, Directive, Generation, Reach};
+use super::{Centroids, Codebook, Codebooks, Directive, Generation, Reach};
 use crate::{
     DenseSegment,
     dense::{Place, Row, Sketcher},
@@ -21,7 +21,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub enum Effect {
     Ignored,
-    Tuned,
+
     /// Keep this codebook.
     Installed(Arc<Codebook>),
     /// End these documents' live rows and insert them again.
@@ -91,43 +91,27 @@ enum Moving {
     },
 }
 
-/// A generation in use.
-#[derive(Clone, Copy)]
-pub(crate) struct InUse {
-    pub generation: Generation,
-    pub reach: Reach,
-    /// About the part of the documents that it has, from 0 to 1.
-    pub part: f32,
-}
-
 impl Assignment {
     /// A move is complete when it reaches this.
     pub const SHARES: u16 = 256;
 
     /// Oldest first.
     pub fn generations(&self) -> Vec<Generation> {
-        self.in_use().map(|used| used.generation).collect()
+        self.in_use().collect()
     }
 
     pub fn newest(&self) -> Generation {
         self.newest
     }
 
-    /// Whether searches follow the rule of version 6, as they do from the start of a move to it.
+    /// Whether searches can be approximate, as they can from the start of a move to a codebook of this version.
     pub fn is_by_merit(&self, codebooks: &Codebooks) -> bool {
-        codebooks.get(&self.newest).is_some_and(|it| it.version() >= CodebookVersion::Merit)
+        codebooks.get(&self.newest).is_some_and(|it| it.is_current())
     }
 
-    /// Whether each partition stops by its own rows, as under the earlier versions. With no codebook, searches are exact.
-    pub fn depends_on_partitions(&self, codebooks: &Codebooks) -> bool {
-        codebooks.get(&self.newest).is_some_and(|it| it.version() < CodebookVersion::Merit)
-    }
-
-    /// Whether every row is filed under version 6.
+    /// Whether every row is filed under a codebook of this version.
     pub fn suits_table(&self, codebooks: &Codebooks) -> bool {
-        self.in_use().all(|used| {
-            codebooks.get(&used.generation).is_some_and(|it| it.version() >= CodebookVersion::Merit)
-        })
+        self.in_use().all(|generation| codebooks.get(&generation).is_some_and(|it| it.is_current()))
     }
 
     /// How many shares have moved, if a move is under way.
@@ -148,15 +132,11 @@ impl Assignment {
         let is_newest = |generation: Generation| generation.trained() == self.newest.trained();
         let amendable = codebooks.get(&self.newest).filter(|codebook| codebook.rules().is_some());
         match (directive, amendable) {
-            (Directive::Install { codebook, reach }, _) if self.moving == Moving::No => {
-                self.install(codebook, reach, dims)
+            (Directive::Install { codebook, .. }, _) if self.moving == Moving::No => {
+                self.install(codebook, dims)
             }
             (Directive::Move { generation, below }, newest) if is_newest(generation) => {
                 self.move_up_to(below, newest.is_some())
-            }
-            (Directive::Tune { generation, reach }, None) if is_newest(generation) => {
-                self.reach = reach;
-                Effect::Tuned
             }
             (Directive::Tolerate { generation, tolerance }, Some(newest)) if is_newest(generation) => {
                 self.amend(newest.tolerating(tolerance))
@@ -173,14 +153,14 @@ impl Assignment {
         }
     }
 
-    fn install(&mut self, codebook: Bytes, reach: Reach, dims: usize) -> Effect {
+    fn install(&mut self, codebook: Bytes, dims: usize) -> Effect {
         match Codebook::open(codebook) {
             Ok(codebook) if codebook.generation() == self.newest.retrained() && codebook.dims() == dims => {
                 let moving = match self.newest.amendments() {
-                    0 => Moving::FromTrained { below: 0, old_reach: self.reach },
+                    0 => Moving::FromTrained { below: 0, old_reach: Reach::default() },
                     _ => Moving::FromAmended { below: 0, old: self.newest },
                 };
-                *self = Self { newest: codebook.generation(), reach, moving };
+                *self = Self { newest: codebook.generation(), reach: Reach::default(), moving };
                 Effect::Installed(Arc::new(codebook))
             }
             Err(Damaged::Newer(version)) => Effect::Unreadable(version),
@@ -261,25 +241,20 @@ impl Assignment {
     }
 
     /// Oldest first.
-    pub(crate) fn in_use(&self) -> impl Iterator<Item = InUse> {
-        // New puts go to the newest generation, so it has some rows from the start.
-        let part = self.moved().map_or(1.0, |moved| 0.1 + 0.8 * f32::from(moved) / f32::from(Self::SHARES));
-        let old = self.old().map(|(generation, reach)| InUse { generation, reach, part: 1.0 - part });
-        old.into_iter().chain([InUse { generation: self.newest, reach: self.reach, part }])
+    pub(crate) fn in_use(&self) -> impl Iterator<Item = Generation> {
+        self.old().into_iter().chain([self.newest])
     }
 
-    fn old(&self) -> Option<(Generation, Reach)> {
+    fn old(&self) -> Option<Generation> {
         match self.moving {
             Moving::No => None,
-            Moving::FromTrained { old_reach, .. } => {
-                Some((Generation(self.newest.trained().0 - 1), old_reach))
-            }
-            Moving::FromAmended { old, .. } => Some((old, Reach::EVERYTHING)),
+            Moving::FromTrained { .. } => Some(Generation(self.newest.trained().0 - 1)),
+            Moving::FromAmended { old, .. } => Some(old),
         }
     }
 
     fn generation_of(&self, key: DocKey) -> Generation {
         let has_moved = self.moved().is_none_or(|below| share(key) < below);
-        self.old().filter(|_| !has_moved).map_or(self.newest, |(old, _)| old)
+        self.old().filter(|_| !has_moved).unwrap_or(self.newest)
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
-use tidemark_core::limits::MAX_DIMS;
+use tidemark_core::{Level, limits::MAX_DIMS};
 use tidemark_segment::{Damaged, SectionWriter, Sections};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
@@ -39,29 +39,13 @@ const HINT_CELLS: usize = 256;
 const TIGHT_LEVEL: u8 = 136;
 const WIDE_HINT_CELLS: usize = 1024;
 
-/// The rules by which a generation's rows are filed and searched. They never change, so old commits answer as before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CodebookVersion {
-    /// A search scores every row of its cells.
-    WholeCells = 1,
-    /// Rows have sketches, and a search skips those whose sketches score badly.
-    Sketches = 2,
-    /// A search also stops once its cells no longer yield, most rows have a second cell, rows that fit badly
-    /// are strays, and cells can be added.
-    Yield = 3,
-    /// Rows that are longer than those that trained their cell are strays too, and fewer strays are skipped.
-    Lengths = 4,
-    /// A partition searches for more rows than it puts forward.
-    Deep = 5,
-    /// Rows compete by merit, and the whole cluster stops by one rule.
-    Merit = 6,
-    /// It stops only once its best rows stand clear above the cells that are left.
-    Clearance = 7,
-}
-
-impl CodebookVersion {
-    pub const NEWEST: Self = Self::Clearance;
-}
+/// The version that the trainer makes. Under an earlier one every search is exact, but rows are still filed as they were then,
+/// since replicas that replay an old log must agree on the cells that a move begins from.
+pub(crate) const NEWEST_VERSION: u32 = Level::NEWEST.formats().codebook as u32;
+/// From this version on, rows have sketches,
+const SKETCHED_VERSION: u32 = 2;
+/// and from this one, the codebook has [`Rules`].
+const RULED_VERSION: u32 = 3;
 
 pub type Codebooks = BTreeMap<Generation, Arc<Codebook>>;
 
@@ -89,7 +73,7 @@ pub(crate) struct Rules {
     /// The standard deviation of a row's score from its centre's, for a query whose [own part](Codebook::own_length) has
     /// unit length. Only from version 7 on.
     pub scatter: Option<f32>,
-    pub version: CodebookVersion,
+    pub version: u32,
     /// The rest were added.
     pub trained_cells: usize,
 }
@@ -110,18 +94,12 @@ impl Rules {
             let read = |bytes: Bytes| F32::read_from_bytes(&bytes).map_err(|_| Damaged::Malformed(name));
             sections.get(name).ok().map(|bytes| read(bytes).map(F32::get)).transpose()
         };
-        let most_stretch = optional(MOST_STRETCH)?;
+
         Ok(Self {
             second_below: optional(SECOND_BELOW)?.unwrap_or(f32::NEG_INFINITY),
-            most_stretch,
+            most_stretch: optional(MOST_STRETCH)?,
             scatter: optional(SCATTER)?,
-            version: match (version, most_stretch) {
-                (7, _) => CodebookVersion::Clearance,
-                (6, _) => CodebookVersion::Merit,
-                (5, _) => CodebookVersion::Deep,
-                (_, Some(_)) => CodebookVersion::Lengths,
-                (_, None) => CodebookVersion::Yield,
-            },
+            version,
             tolerance: stored.tolerance.get(),
             least_fit: stored.least_fit.get(),
             trained_cells: stored.trained_cells.get() as usize,
@@ -154,7 +132,7 @@ impl Codebook {
         rules: Rules,
     ) -> Option<Self> {
         let header = Header {
-            version: (rules.version as u32).into(),
+            version: rules.version.into(),
             generation: generation.0.into(),
             dims: (dims as u32).into(),
             fit: fit.into(),
@@ -203,7 +181,7 @@ impl Codebook {
         let sections = Sections::open(bytes.clone())?;
         let (header, _) =
             Header::read_from_prefix(&sections.get(HEADER)?).map_err(|_| Damaged::Malformed(HEADER))?;
-        if header.version.get() > CodebookVersion::NEWEST as u32 {
+        if header.version.get() > NEWEST_VERSION {
             return Err(Damaged::Newer(header.version.get()));
         }
         let (rows, dims) = (sections.get(CENTROIDS)?, header.dims.get() as usize);
@@ -218,7 +196,7 @@ impl Codebook {
         if !well_formed {
             return Err(Damaged::Malformed(CENTROIDS));
         }
-        let has_rules = header.version.get() >= CodebookVersion::Yield as u32;
+        let has_rules = header.version.get() >= RULED_VERSION;
         let rules = has_rules.then(|| Rules::read(&sections, header.version.get())).transpose()?;
         let centroids = Centroids::new(&rows, row_width(dims));
         let longest = lengths.iter().fold(f32::MIN_POSITIVE, |longest, length| longest.max(length.abs()));
@@ -245,12 +223,9 @@ impl Codebook {
         Generation(self.header.generation.get())
     }
 
-    pub fn version(&self) -> CodebookVersion {
-        match self.rules {
-            Some(rules) => rules.version,
-            None if self.has_sketches() => CodebookVersion::Sketches,
-            None => CodebookVersion::WholeCells,
-        }
+    /// Whether it has the version that the trainer makes.
+    pub fn is_current(&self) -> bool {
+        self.header.version.get() == NEWEST_VERSION
     }
 
     pub fn dims(&self) -> usize {
@@ -301,7 +276,7 @@ impl Codebook {
     }
 
     pub(crate) fn has_sketches(&self) -> bool {
-        self.header.version.get() >= CodebookVersion::Sketches as u32
+        self.header.version.get() >= SKETCHED_VERSION
     }
 
     /// The point whose score gives a cell its level: an int8 centroid, and its scale.

@@ -14,14 +14,13 @@ use super::{Generation, Reach};
 /// An instruction to every partition. Logs keep these, so a new kind goes last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Directive {
-    /// Starts the next generation, unless documents are still moving to the last. Only a codebook of version 1 or 2
-    /// uses the reach.
+    /// Starts the next generation, unless documents are still moving to the last.
     Install { codebook: Bytes, reach: Reach },
     /// Moves to the newest generation the documents whose last key byte is below `below`.
     Move { generation: Generation, below: u16 },
-    /// Changes how far searches probe the newest generation, if its version is 1 or 2.
+    /// Only in old logs. It has no effect.
     Tune { generation: Generation, reach: Reach },
-    /// Does the same for version 3.
+    /// Changes how far searches probe the newest generation.
     Tolerate { generation: Generation, tolerance: f32 },
     /// Amends exactly this codebook, the newest, with more cells.
     AddCells { generation: Generation, centroids: Bytes, lengths: Vec<f32> },

@@ -8,11 +8,10 @@ mod generation;
 mod probes;
 pub(crate) mod stopping;
 
-pub(crate) use assignment::InUse;
 pub use assignment::{Assignment, Effect, Moved};
 pub(crate) use centroids::Centroids;
-pub use codebook::{Codebook, CodebookVersion, Codebooks};
-pub(crate) use codebook::{MOST_CELLS, Rules};
+pub use codebook::{Codebook, Codebooks};
+pub(crate) use codebook::{MOST_CELLS, NEWEST_VERSION, Rules};
 pub use directive::Directive;
 pub use generation::Generation;
 pub(crate) use probes::{LEVELS, Ruler, count_levels};

@@ -2,8 +2,7 @@
 //!
 //! A query's scores for all centroids have a mean and a spread, which make a **ruler** of 256 **levels**.
 //! Cells and rows are both measured on it, so nothing depends on the lengths or the number of vectors. A
-//! search scans cells from the highest level down. Under version 3 of codebook, [`super::stopping`] says how far.
-//! Under the earlier ones, [`Reach`] does: the worse the k-th best row so far, the further off a better one may be filed.
+//! search scans cells from the highest level down. [`super::stopping`] says how far.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +11,6 @@ use crate::kernel::{BLOCK_CELLS, Kernel, sum_in_lanes};
 pub(crate) const LEVELS: usize = 256;
 const LEVELS_PER_DEVIATION: f32 = 16.0;
 const LEVEL_OF_MEAN: f32 = 64.0;
-/// About how many levels a list's scores fall from its middle to its end.
-const USUAL_FALL: f64 = 5.0;
 
 /// Maps one query's scores to levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,13 +47,6 @@ impl Ruler {
     pub fn score_below(self, level: u16) -> f32 {
         let Some(below) = level.checked_sub(1) else { return f32::NEG_INFINITY };
         self.score_above(below as u8).map_or(f32::INFINITY, |score| score as f32)
-    }
-
-    /// The level of a list of best rows, from its middle and last scores. Rows near the last are the likeliest
-    /// to be missed, so a list that is all near its last, as when the best are sealed, counts as lower.
-    pub fn list_level(self, middle: f32, last: f32) -> u8 {
-        let level = |score: f32| f64::from(score) * self.levels_per_score + f64::from(self.level_of_zero);
-        level(last).min(level(middle) - USUAL_FALL) as u8
     }
 }
 
@@ -119,21 +109,6 @@ fn lowest_fitting(counts: &[usize; LEVELS], most: usize) -> u16 {
     (LEVELS - totals.take_while(|&total| total <= most).count()) as u16
 }
 
-/// For each level of the best rows found so far, the lowest level of cell that a search must scan.
+/// Codebooks of versions 1 and 2 were searched by this table. Logs and manifests still have its bytes, and nothing reads them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reach([u8; Self::BANDS]);
-
-impl Reach {
-    /// Scans every cell.
-    pub const EVERYTHING: Self = Self([0; Self::BANDS]);
-    const BANDS: usize = 32;
-    const BAND_LEVELS: usize = LEVELS / Self::BANDS;
-
-    /// The table has an entry for the middle of each band of levels, and straight lines join them.
-    pub(crate) fn floor(&self, row_level: u8) -> u8 {
-        let place = usize::from(row_level).saturating_sub(Self::BAND_LEVELS / 2);
-        let (band, past) = (place / Self::BAND_LEVELS, place % Self::BAND_LEVELS);
-        let [below, above] = [band, (band + 1).min(Self::BANDS - 1)].map(|band| usize::from(self.0[band]));
-        ((below * (Self::BAND_LEVELS - past) + above * past) / Self::BAND_LEVELS) as u8
-    }
-}
+pub struct Reach([u8; 32]);

@@ -1,11 +1,11 @@
-//! When a search under a version 3 codebook stops: once the cells no longer yield.
+//! When a search stops: once the cells no longer yield.
 //!
 //! A search scans cells from the highest level down, in rounds, and notes for each of its best rows how many cells
 //! came before that row's own. While many of the best were found late, more are likely to come. A filter, sealed
 //! neighbours, more candidates, a query unlike the documents and documents unlike the centroids all make them
 //! come later, so this one rule widens the search for each. The trainer fits its one number, the *tolerance*.
 //!
-//! Cells also fail to yield if they have no eligible rows, which says nothing of those beyond them. So from version 7 on, a search
+//! Cells also fail to yield if they have no eligible rows, which says nothing of those beyond them. So a search
 //! also goes on while the cells that are left [could yield](possible_yield).
 //!
 //! The search and the trainer's trials both follow this module.
@@ -20,14 +20,14 @@ const DOUBT_CELLS: f32 = 12.0;
 const STRAYED_DOUBT_CELLS: f32 = 350.0;
 /// and at least this share of them is taken to be in cells, so that one late row is not the end of all trust.
 const LEAST_IN_CELLS: f32 = 0.125;
-/// A search is early until it has scanned this many cells, and while rows are lacking.
+/// A search is early until it has scanned this many cells.
 const EARLY_CELLS: usize = 8;
 /// An early round multiplies the cells scanned by this, and a later one adds two fifths. Each round waits for memory
 /// about ten times over, and shorter ones save few rows.
 const EARLY_GROWTH: usize = 3;
-/// Under version 6, the tolerance is twice as high once this many cells have been scanned.
+/// The tolerance is twice as high once this many cells have been scanned.
 const DOUBLING_CELLS: f32 = 4096.0;
-/// Under version 7, the last row followed must outscore every centre that is left by this many times the rows' scatter,
+/// The last row followed must outscore every centre that is left by this many times the rows' scatter,
 const CLEARANCE: f32 = 2.0;
 /// and by so many more if all that are followed are strays, when the cells have shown nothing.
 const STRAYED_CLEARANCE: f32 = 3.0;
@@ -39,10 +39,10 @@ const EVEN_YIELD: f32 = 0.4;
 pub(crate) fn next_round(
     scanned: u16,
     mut cells: usize,
-    lacks_rows: bool,
+
     mut cells_at: impl FnMut(u16) -> usize,
 ) -> (Range<u16>, usize) {
-    let is_early = lacks_rows || cells < EARLY_CELLS;
+    let is_early = cells < EARLY_CELLS;
     let goal = if is_early { EARLY_GROWTH * cells.max(1) } else { cells + 2 * cells / 5 };
     let mut levels = scanned..scanned;
     while levels.start > 0 && cells_at(levels.start - 1) == 0 {
@@ -61,19 +61,19 @@ pub(crate) fn found_after(before: usize, after: usize) -> f32 {
 }
 
 /// A search stops once this is within the tolerance. Of the `followed` rows, so many are `strays`. `found` has [`found_after`] for
-/// those in this generation's cells, which have this `part` of the documents.
+/// those in this generation's cells.
 ///
 /// Strays tell nothing of the cells, and must not hide that they still yield. On the contrary: where the best rows are
 /// strays, others like them are likely to lie thinly over many cells.
 pub(crate) fn late_yield(
     found: impl Iterator<Item = f32>,
     (followed, strays): (usize, usize),
-    part: f32,
+
     scanned: usize,
 ) -> f32 {
     let (inverse, strayed) = (1.0 / scanned as f32, strays as f32 / followed as f32);
     let late: f32 = found.map(|cells| cells * inverse).map(|lateness| lateness * lateness.sqrt()).sum();
-    let expected = part * followed as f32 * (1.0 - strayed).max(LEAST_IN_CELLS);
+    let expected = followed as f32 * (1.0 - strayed).max(LEAST_IN_CELLS);
     let trust = 1.0 - (DOUBT_CELLS + STRAYED_DOUBT_CELLS * strayed * strayed) * inverse;
     if trust > 0.0 { (late / expected).max(f32::MIN_POSITIVE) / trust } else { f32::INFINITY }
 }
@@ -81,13 +81,13 @@ pub(crate) fn late_yield(
 /// This too must be within the tolerance. It is high until the cells that are left could hardly yield, even if all their rows were
 /// eligible. The last of the `followed` rows scores `lead` more than any of their centres.
 ///
-/// Rows' scores differ from their centres' by `scatter`. Version 6 has none, and no such test.
+/// Rows' scores differ from their centres' by `scatter`.
 pub(crate) fn possible_yield(lead: f32, scatter: Option<f32>, (followed, strays): (usize, usize)) -> f32 {
     let clearance = CLEARANCE + STRAYED_CLEARANCE * strays as f32 / followed as f32;
     if scatter.is_some_and(|scatter| lead < clearance * scatter) { EVEN_YIELD } else { 0.0 }
 }
 
-/// Under version 6, the tolerance is multiplied by this. The fewer cells are left, the less they can hold.
+/// The tolerance is multiplied by this. The fewer cells are left, the less they can hold.
 pub(crate) fn growth(scanned: usize) -> f32 {
     1.0 + scanned as f32 / DOUBLING_CELLS
 }

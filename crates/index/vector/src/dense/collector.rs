@@ -7,15 +7,6 @@ use tidemark_segment::{Scored, Stopped};
 
 use super::{Hopeful, Matching};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
-    /// The search goes on as if the row were not there.
-    Ineligible,
-    /// The row steers the search like an eligible one, but the collector will not list it.
-    Withheld,
-    Eligible,
-}
-
 /// Keeps the best rows. A row is named by its segment's place in the list being searched, and its number there.
 pub trait DenseCollector: Shortcuts {
     /// How many rows it keeps.
@@ -28,13 +19,11 @@ pub trait DenseCollector: Shortcuts {
     /// at most. It returns a bit for each that fails the filter. No other rows are offered or tested.
     fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) -> u64;
 
-    /// It may return true if it has thereby found the row [`Standing::Eligible`], which spares a call.
+    /// It may return true if it has thereby found that the row [counts](Self::counts), which spares a call.
     fn offer(&mut self, segment: usize, row: Scored) -> bool;
 
-    fn standing(&self, segment: usize, row: u32) -> Standing;
-
-    /// No fewer than the rows that it has been offered and has withheld.
-    fn withheld(&self) -> usize;
+    /// Whether the row steers the search. One that was sealed after the pinned commits does, though it is not listed.
+    fn counts(&self, segment: usize, row: u32) -> bool;
 
     /// Forgets the rows that this search has offered.
     fn start_over(&mut self);

@@ -2,31 +2,16 @@
 
 use std::ops::Range;
 
-use super::{DenseSearch, by_level::ByLevel, directory::CellSet, leaders::Leaders, loose::Levelled};
+use super::{DenseSearch, by_level::ByLevel, directory::CellSet, loose::Levelled};
 use crate::{
-    Codebook, Generation, Probes, Reach,
-    cells::{InUse, LEVELS, Ruler, count_levels, stopping},
+    Codebook, Generation, Probes,
+    cells::{LEVELS, Ruler, count_levels, stopping},
 };
-
-/// Under a reach, a round goes down this many levels at most, so the k-th score is looked at again before it goes far.
-const ROUND_LEVELS: u16 = 8;
-/// Under the yield rule, cells share a bar if they are within this many levels.
-const TIER_LEVELS: u16 = 2;
-/// A round that has no bar takes its rows best first, if fewer cells than this came before it.
-const RANKED_CELLS: usize = 8;
-
-#[derive(Clone, Copy)]
-enum Rule {
-    /// Versions 1 and 2, and generation 0.
-    Reach(Reach),
-    /// Version 3, with the part of the documents that are in this generation.
-    Yield { tolerance: f32, part: f32 },
-}
 
 pub(super) struct Layer<'a> {
     /// As trained.
     pub generation: Generation,
-    rule: Rule,
+
     codebook: Option<&'a Codebook>,
     search: &'a DenseSearch<'a>,
     ruler: Ruler,
@@ -43,12 +28,12 @@ pub(super) struct Layer<'a> {
     pub loose: Option<Vec<(usize, Levelled)>>,
     /// The cells at this level and above have been scanned.
     scanned: u16,
-    /// How many those are, and were before the last round. Only the yield rule counts them.
-    scanned_cells: Range<usize>,
+    /// How many those are.
+    scanned_cells: usize,
 }
 
 impl<'a> Layer<'a> {
-    pub fn new(search: &'a DenseSearch<'a>, InUse { generation, reach, part }: InUse) -> Self {
+    pub fn new(search: &'a DenseSearch<'a>, generation: Generation) -> Self {
         let codebook = (generation != Generation(0)).then(|| &*search.codebooks[&generation]);
         let hint =
             codebook.and_then(|own| search.probes.iter().find(|it| it.fingerprint == own.fingerprint()));
@@ -68,14 +53,13 @@ impl<'a> Layer<'a> {
                 (&own, levels)
             }
         };
-        let rules = codebook.and_then(Codebook::rules);
+
         Self {
             generation: generation.trained(),
-            rule: rules.map_or(Rule::Reach(reach), |rules| Rule::Yield { tolerance: rules.tolerance, part }),
             codebook,
             search,
             scanned: u16::from(probes.top) + 1,
-            scanned_cells: 0..0,
+            scanned_cells: 0,
             ruler: probes.ruler,
             cells: ByLevel::new(&probes.cells),
             counts: None,
@@ -86,35 +70,15 @@ impl<'a> Layer<'a> {
         }
     }
 
-    pub fn stops_by_yield(&self) -> bool {
-        matches!(self.rule, Rule::Yield { .. })
-    }
-
-    /// The levels to scan next, if the best rows so far call for more, or if `must`.
-    pub fn next_round(&mut self, leaders: &Leaders, must: bool) -> Option<Range<u16>> {
-        let start = match self.rule {
-            Rule::Reach(reach) => {
-                let level = |(middle, last)| self.ruler.list_level(middle, last);
-                let scores = leaders.middle_and_last().filter(|_| !must);
-                let floor = scores.map_or(0, |scores| reach.floor(level(scores)));
-                self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())
-            }
-            Rule::Yield { tolerance, part } => {
-                let (scanned, lacks_rows) = (self.scanned_cells.end, leaders.lacking() > 0);
-                let late_yield = || leaders.late_yield(self.generation, part, scanned);
-                if !lacks_rows && scanned > 0 && late_yield() <= tolerance {
-                    return None;
-                }
-                self.descend(lacks_rows)
-            }
-        };
-        self.round_from(start)
-    }
-
-    /// The levels of the next round under version 6, where the rows have no say in them.
+    /// The levels of the next round. The rows have no say in them.
     pub fn next_rung(&mut self) -> Option<Range<u16>> {
-        let start = self.descend(false);
-        self.round_from(start)
+        let (levels, cells) =
+            stopping::next_round(self.scanned, self.scanned_cells, |level| self.count_at(level));
+        (self.scanned, self.scanned_cells) = (levels.start, cells);
+        (!levels.is_empty()).then(|| {
+            self.reach_down_to(levels.start);
+            levels
+        })
     }
 
     pub fn tolerance(&self) -> Option<f32> {
@@ -135,24 +99,7 @@ impl<'a> Layer<'a> {
     }
 
     pub fn scanned_cells(&self) -> usize {
-        self.scanned_cells.end
-    }
-
-    fn round_from(&mut self, start: u16) -> Option<Range<u16>> {
-        if start < self.scanned {
-            self.reach_down_to(start);
-        }
-        (start < self.scanned).then(|| start..std::mem::replace(&mut self.scanned, start))
-    }
-
-    /// The lowest level of the yield rule's next round.
-    fn descend(&mut self, lacks_rows: bool) -> u16 {
-        let before = self.scanned_cells.end;
-        let (levels, cells) =
-            stopping::next_round(self.scanned, before, lacks_rows, |level| self.count_at(level));
-        self.scanned_cells = before..cells;
-        self.scanned = levels.end;
-        levels.start
+        self.scanned_cells
     }
 
     fn count_at(&mut self, level: u16) -> usize {
@@ -173,29 +120,11 @@ impl<'a> Layer<'a> {
         }
     }
 
-    /// About how many cells come before those of the last round.
-    pub fn found_after(&self) -> f32 {
-        stopping::found_after(self.scanned_cells.start, self.scanned_cells.end)
-    }
-
-    /// The parts of a round whose rows are screened by one bar.
-    pub fn tiers(&self, levels: &Range<u16>) -> impl Iterator<Item = Range<u16>> + use<> {
-        let step = if self.stops_by_yield() { TIER_LEVELS } else { LEVELS as u16 };
-        let end = levels.end;
-        levels.clone().step_by(step.into()).map(move |start| start..end.min(start + step))
-    }
-
     /// If the rows have sketches: the most that the centre of a cell at these levels scores.
     pub fn sketched_centres_at_most(&mut self, levels: &Range<u16>) -> Option<f64> {
         let codebook = self.codebook.filter(|codebook| codebook.has_sketches())?;
         let error = *self.level_error.get_or_insert_with(|| codebook.level_error(self.search.query));
         Some(self.ruler.score_above((levels.end - 1) as u8)? + error)
-    }
-
-    /// If the last round would take its rows best first, should it have no bar: the score that a level is worth.
-    pub fn ranking_step(&self) -> Option<f64> {
-        let is_ranked = self.stops_by_yield() && self.scanned_cells.start < RANKED_CELLS;
-        Some(self.ruler.score_above(1)? - self.ruler.score_above(0)?).filter(|_| is_ranked)
     }
 
     /// Finds the cells of the last round, which has these levels.

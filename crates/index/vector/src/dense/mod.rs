@@ -7,24 +7,23 @@ mod directory;
 mod entries;
 mod finder;
 mod layer;
-mod leaders;
 mod lister;
 mod loose;
 mod matching;
 mod merit;
-mod rounds;
+mod shares;
+
 mod row;
 mod scan;
 mod scorer;
 mod search;
 mod segment;
 mod sketch;
-mod substitutes;
+
 mod table;
 
 pub use card::{Card, CardQuery};
-pub use collector::{DenseCollector, Shortcuts, Standing};
-pub(crate) use leaders::{Leaders, PROMISED_CANDIDATES};
+pub use collector::{DenseCollector, Shortcuts};
 pub use loose::LooseRow;
 pub use matching::{Matching, Part, Subset};
 pub(crate) use merit::Goal;
@@ -34,5 +33,6 @@ pub use row::{dense_digest, encode_dense, is_same_dense};
 pub use scorer::Hopeful;
 pub use search::DenseSearch;
 pub use segment::DenseSegment;
+pub(crate) use shares::{PROMISED_CANDIDATES, promised_share};
 pub(crate) use sketch::{Sketcher, sketch_bytes};
 pub use table::{ANY_TAG, CellTable, RowId, RowLocator, TableView, TableWriter, TagFilter, Tags};

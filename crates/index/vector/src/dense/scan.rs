@@ -1,8 +1,8 @@
-//! Scoring lists of rows into a collector.
+//! Scoring every row of some lists into a collector.
 //!
-//! A row goes through up to four steps, each dearer and for far fewer rows than the last: its sketch, its coarse
-//! plane, its fine plane, and the collector's tests. Rows wait between steps, so that their cache misses
-//! overlap, and reach the collector best first, so that its threshold rises after the fewest tests.
+//! A row goes through up to three steps, each dearer and for far fewer rows than the last: its coarse plane, its fine
+//! plane, and the collector's tests. Rows wait between steps, so that their cache misses overlap, and reach the
+//! collector best first, so that its threshold rises after the fewest tests.
 
 use std::{collections::HashSet, ops::Range, sync::Arc};
 
@@ -10,24 +10,18 @@ use fixedbitset::FixedBitSet;
 use tidemark_segment::{Paged, Scored, Stopped};
 
 use super::{
-    DenseCollector, DenseSegment, Hopeful, Standing,
-    by_level::ByLevel,
-    finder::Sink,
-    leaders::{Leaders, Noted},
+    DenseCollector, DenseSegment, Hopeful,
+    finder::{Finder, Sink},
     scorer::Scorer,
     segment::MOST_COPIED_SKETCH_BYTES,
-    sketch::{Screen, sign_bytes},
     sketch_bytes,
 };
-use crate::{
-    cells::LEVELS,
-    kernel::{Blocks, Kernel, Passed, SketchQuery},
-};
+use crate::kernel::{Blocks, Kernel, Passed, SketchQuery};
 
 /// Coarse planes are scored this many rows at a time.
 const BLOCK_ROWS: usize = 256;
 const SIFT_ROWS: usize = 8;
-/// A segment's rows that passed the screen wait until there are this many, or the round ends.
+/// A segment's rows wait until there are this many, or the scan ends.
 const MOST_PASSED: usize = 512;
 /// The same for the hopeful rows of all segments.
 const MOST_HOPEFUL: usize = 2048;
@@ -44,12 +38,7 @@ const ASKED_BYTES: usize = 32 << 10;
 /// Testing a hopeful row takes about as long as scoring this many bytes.
 const HOPEFUL_BYTES: usize = 1024;
 
-/// In a ranked round, the grade of a sketch that promises as much as the best centre scores.
-const GRADE_OF_CENTRE: f32 = 64.0;
-
 pub(super) const ALL_SCORES: Range<f32> = f32::NEG_INFINITY..f32::INFINITY;
-/// The band of a pass that only finds the leaders.
-pub(super) const NO_SCORES: Range<f32> = f32::INFINITY..f32::INFINITY;
 
 /// Each segment's sketches or signs.
 pub(super) struct Sketches<'a> {
@@ -82,47 +71,43 @@ impl<'a> Sketches<'a> {
     }
 }
 
-/// Which of a round's rows are scored.
-#[derive(Clone, Copy)]
-enum Taking {
-    All,
-    /// Those whose sketches reach their bars.
-    Screened,
-    /// There is no bar yet. Rows are graded by what their sketches promise, in steps of one level from the round's
-    /// best centre. Whole grades are taken from the top until no rows are lacking, and that sets a bar for the rest.
-    Ranked {
-        centre: f64,
-        step: f64,
-    },
+/// An exact search.
+pub(super) struct Exact<'a, C> {
+    pub scan: Scan<'a, C>,
+    pub finder: Finder<'a>,
+}
+
+impl<C: DenseCollector> Exact<'_, C> {
+    pub fn is_full(&self) -> bool {
+        self.scan.collector.threshold() > f32::NEG_INFINITY
+    }
+
+    /// Offers every row whose score is in the band.
+    pub fn scan_all(&mut self, band: Range<f32>) -> Result<(), Stopped> {
+        self.scan.band = band;
+        self.scan.seen.clear();
+        self.finder.everything(&mut self.scan)?;
+        self.scan.sift_passed()?;
+        self.scan.settle()
+    }
 }
 
 pub(super) struct Scan<'a, C> {
     pub collector: &'a mut C,
-    pub leaders: Leaders,
     /// Only rows with these scores are offered.
-    pub band: Range<f32>,
+    band: Range<f32>,
     /// How many rows the collector has been given to test.
     tested: usize,
-    /// Whether the coming rounds' sketches get the margin of strays.
-    pub has_wide_margin: bool,
     /// The rows that have been tested. A row may have two entries, and a filter may list it twice.
     seen: HashSet<(u32, u32), foldhash::fast::FixedState>,
     segments: &'a [&'a DenseSegment],
-    /// As the screen wants them.
-    sketches: Sketches<'a>,
     /// By segment: rows that need no test.
     gone: Vec<Option<Arc<FixedBitSet>>>,
     /// How many tests have found eligible rows, and others.
     outcomes: (usize, usize),
     scorer: Scorer,
-    is_of_signs: bool,
-    /// Made when it is first needed.
-    screen: Option<Screen>,
-    taking: Taking,
     unchecked_bytes: usize,
     rows_asked_for: usize,
-    /// What one call of the kernel passed, or all the calls of a ranked round.
-    screened: Vec<Passed>,
     /// Entries, by segment.
     passed: Vec<Vec<u32>>,
     hopeful: Vec<Hopeful>,
@@ -134,112 +119,19 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             gone: (0..segments.len()).map(|segment| collector.rows_to_skip(segment)).collect(),
             outcomes: (0, 0),
             collector,
-            leaders: Leaders::none(),
             band: ALL_SCORES,
             tested: 0,
-            has_wide_margin: false,
             seen: HashSet::with_capacity_and_hasher(MOST_PASSED, Default::default()),
             segments,
-            sketches: Sketches::new(&[], false),
-            is_of_signs: false,
             rows_asked_for: ASKED_BYTES / scorer.query.len(),
             scorer,
-            screen: None,
-            taking: Taking::All,
             unchecked_bytes: 0,
-            screened: Vec::with_capacity(4 * MOST_PASSED),
             passed: segments
                 .iter()
                 .map(|segment| Vec::with_capacity(MOST_PASSED.min(segment.rows() as usize / 64)))
                 .collect(),
             hopeful: Vec::with_capacity(MOST_HOPEFUL + BLOCK_ROWS),
         }
-    }
-
-    /// Begins a pass over the rows.
-    pub fn begin(&mut self, leaders: Leaders, band: Range<f32>) {
-        (self.leaders, self.band, self.taking) = (leaders, band, Taking::All);
-        self.seen.clear();
-    }
-
-    /// Says whether the coming rounds may be screened by signs, which only a version 3 codebook allows.
-    pub fn allow_signs(&mut self, is_allowed: bool) {
-        self.is_of_signs = is_allowed && sign_bytes(self.scorer.query.len()) > 0;
-        self.screen.take_if(|screen| screen.query.is_of_signs != self.is_of_signs);
-    }
-
-    /// If the round's rows have sketches, `lowest` is the most that the centres of some of them score. If it may be
-    /// ranked, `ranking` is the most that any does, and the score that a level is worth.
-    pub fn begin_round(&mut self, lowest: Option<f64>, ranking: Option<(f64, f64)>) {
-        // No row is skipped until there are enough.
-        self.taking = match (self.leaders.lacking(), lowest, ranking) {
-            (0, Some(_), _) => Taking::Screened,
-            (1.., _, Some((centre, step))) => Taking::Ranked { centre, step },
-            _ => Taking::All,
-        };
-    }
-
-    fn is_ranking(&self) -> bool {
-        matches!(self.taking, Taking::Ranked { .. })
-    }
-
-    fn screen(&mut self) -> &Screen {
-        if self.screen.is_none() {
-            self.sketches = Sketches::new(self.segments, self.is_of_signs);
-        }
-        self.screen
-            .get_or_insert_with(|| Screen::new(&self.scorer.query, self.scorer.scale, self.is_of_signs))
-            .with_wide_margin(self.has_wide_margin)
-    }
-
-    /// The bar for rows whose cells' centres score this much at most. Rows pass it if they may be among the leaders.
-    pub fn bar(&mut self, centres: Option<f64>) -> f32 {
-        let score = match self.taking {
-            Taking::All => None,
-            Taking::Screened => Some(self.leaders.least().into()),
-            Taking::Ranked { centre, .. } => Some(centre),
-        };
-        score.zip(centres).map_or(f32::NEG_INFINITY, |(score, centres)| self.screen().bar(score - centres))
-    }
-
-    #[inline]
-    fn admit(&mut self, Passed { segment, entry, .. }: Passed) {
-        let passed = &mut self.passed[segment as usize];
-        if passed.len() < self.rows_asked_for {
-            self.segments[segment as usize].prefetch_entry(entry);
-        }
-        passed.push(entry);
-    }
-
-    /// Deals with all the rows that wait.
-    pub fn finish(&mut self) -> Result<(), Stopped> {
-        if let Taking::Ranked { centre, step } = self.taking {
-            self.take_best_first(centre, step)?;
-        }
-        self.sift_passed()?;
-        self.settle()
-    }
-
-    /// A step takes only grades that would be taken even if all before them were eligible. So dead rows, and rows that
-    /// are named twice, change the number of steps and nothing else.
-    fn take_best_first(&mut self, centre: f64, step: f64) -> Result<(), Stopped> {
-        let grades_per_lead = 1.0 / self.screen().bar(step);
-        let grade = |lead: f32| (lead * grades_per_lead + GRADE_OF_CENTRE) as u8;
-        let graded = Vec::from_iter(self.screened.drain(..).map(|passed| (passed, grade(passed.lead))));
-        let (graded, mut grades) = (ByLevel::new(&graded), LEVELS as u16..LEVELS as u16);
-        while self.leaders.lacking() > 0 && grades.start > 0 {
-            grades.end = grades.start;
-            while grades.start > 0 && graded.at(&grades).len() < self.leaders.lacking() {
-                grades.start -= 1;
-            }
-            graded.at(&grades).iter().for_each(|&passed| self.admit(passed));
-            self.sift_passed()?;
-            self.settle()?;
-        }
-        let gap = f64::from(self.leaders.least()) - centre;
-        let least = u16::from(grade(self.screen().bar(gap))).min(grades.start);
-        graded.at(&(least..grades.start)).iter().for_each(|&passed| self.admit(passed));
-        Ok(())
     }
 
     fn check(&mut self) -> Result<(), Stopped> {
@@ -250,14 +142,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         Ok(())
     }
 
-    /// A row that scores less matters neither to the collector nor to the leaders' scores.
-    fn score_gate(&self) -> f32 {
-        self.collector.threshold().max(self.band.start).min(self.leaders.gate())
-    }
-
-    /// A row that scores less need not even be counted.
+    /// A row that scores less does not matter.
     fn gate(&self) -> f32 {
-        if self.leaders.lacking() > 0 { f32::NEG_INFINITY } else { self.score_gate() }
+        self.collector.threshold().max(self.band.start)
     }
 
     fn sift_passed(&mut self) -> Result<(), Stopped> {
@@ -343,7 +230,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
                 self.collector.weed(&mut hopeful);
                 continue;
             }
-            let first = hopeful.len().saturating_sub(batch_rows.max(self.leaders.lacking() * 5 / 4));
+            let first = hopeful.len().saturating_sub(batch_rows);
             hopeful.select_nth_unstable_by(first, ascending);
             hopeful[first..].sort_unstable_by(ascending);
             hopeful[first..].rchunks(SETTLE_ROWS).try_for_each(|batch| self.test(batch))?;
@@ -359,14 +246,14 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 
     /// Takes rows in ascending order.
     fn test(&mut self, batch: &[Hopeful]) -> Result<(), Stopped> {
-        let (gate, score_gate) = (self.gate(), self.score_gate());
+        let gate = self.gate();
         let (mut unseen, mut count) = ([batch[0]; SETTLE_ROWS], 0);
         for &hopeful in batch.iter().rev().take_while(|row| row.at_most >= gate) {
             unseen[count] = hopeful;
             count += usize::from(self.seen.insert((hopeful.segment, hopeful.row)));
         }
         let batch = &unseen[..count];
-        for &Hopeful { segment, row, .. } in batch.iter().take_while(|row| row.at_most >= score_gate) {
+        for &Hopeful { segment, row, .. } in batch {
             let segment = self.segments[segment as usize];
             segment.prefetch_row(&segment.fine, row);
         }
@@ -380,25 +267,11 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             if hopeful.at_most < self.gate() {
                 break;
             }
-            let score = if hopeful.at_most < self.score_gate() {
-                hopeful.at_most
-            } else {
-                self.scorer.score(self.segments[place], hopeful)
-            };
-            let is_offered = score >= self.collector.threshold() && self.band.contains(&score);
-            let is_surely_eligible = is_offered && self.collector.offer(place, Scored { row, score });
-            if !self.leaders.wants(score) {
-                continue;
+            let score = self.scorer.score(self.segments[place], hopeful);
+            if score >= self.collector.threshold() && self.band.contains(&score) {
+                let counts = self.collector.offer(place, Scored { row, score });
+                *(if counts { &mut self.outcomes.0 } else { &mut self.outcomes.1 }) += 1;
             }
-            let standing =
-                if is_surely_eligible { Standing::Eligible } else { self.collector.standing(place, row) };
-            if standing == Standing::Ineligible {
-                self.outcomes.1 += 1;
-                continue;
-            }
-            self.outcomes.0 += 1;
-            self.leaders.add(score);
-            self.leaders.note(Noted { score, segment: place, row, standing });
         }
         self.tested += batch.len();
         self.unchecked_bytes += batch.len() * HOPEFUL_BYTES;
@@ -411,19 +284,9 @@ impl<'a, C: DenseCollector> Sink<'a> for Scan<'a, C> {
         self.collector
     }
 
-    /// Takes some rows. They may wait until [`Self::finish`].
+    /// Takes some rows. They may wait until the scan ends.
     fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
-        if let (Some(screen), Taking::Screened | Taking::Ranked { .. }) = (&self.screen, self.taking) {
-            let least = if self.is_ranking() { f32::NEG_INFINITY } else { 0.0 };
-            self.sketches.screen(&screen.query, least, blocks, &mut self.screened);
-            if !self.is_ranking() {
-                let mut screened = std::mem::take(&mut self.screened);
-                screened.drain(..).for_each(|passed| self.admit(passed));
-                self.screened = screened;
-            }
-        } else {
-            blocks.deal(&mut self.passed);
-        }
+        blocks.deal(&mut self.passed);
         self.unchecked_bytes += blocks.size() * sketch_bytes(self.scorer.query.len()) + BATCH_BYTES;
         if self.passed.iter().any(|passed| passed.len() >= MOST_PASSED) {
             self.sift_passed()?;
@@ -432,7 +295,7 @@ impl<'a, C: DenseCollector> Sink<'a> for Scan<'a, C> {
     }
 
     fn lacks_rows(&self) -> bool {
-        self.leaders.lacking() > 0
+        false
     }
 
     fn count_tests(&mut self) -> usize {

@@ -200,12 +200,6 @@ impl DenseSegment {
         plane.read(row as usize * self.width()..(row as usize + 1) * self.width())
     }
 
-    /// Asks for what scoring an entry by its coarse plane reads first.
-    #[inline(always)]
-    pub(super) fn prefetch_entry(&self, entry: u32) {
-        if entry < self.rows() { self.prefetch_coarse(entry) } else { self.prefetch_owner(entry) }
-    }
-
     /// Asks for what [`Self::row_of`] reads.
     #[inline(always)]
     pub(super) fn prefetch_owner(&self, entry: u32) {

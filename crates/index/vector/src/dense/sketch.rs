@@ -13,20 +13,14 @@
 use zerocopy::transmute;
 
 use super::{Row, row_width};
-use crate::{
-    kernel::{Kernel, SKETCH_DIMS, SketchQuery},
-    quantize::narrowed,
-};
+use crate::kernel::{Kernel, SKETCH_DIMS};
 
 /// Mixing once would turn a spike into equal values, and twice leaves wide vectors' blocks uneven.
 const MIXING_PASSES: u64 = 3;
 /// The spread of an estimate's error, over the query's length and the sketch's factor.
 pub(super) const ERROR_SPREAD: f32 = 0.324;
-/// A row passes if its estimate is within this many spreads of the bar. Its cell's score counts as the highest
-/// of its tier, which adds about 0.7 more under version 2, and 0.3 under version 3.
-const MARGIN: f32 = 1.5;
-/// A stray's sketch has no centre, so it errs so much that most of the best strays lie within a spread of the bar. Version 4
-/// gives them this many times the margin.
+/// A stray's sketch has no centre, so it errs so much that most of the best strays lie within a spread of the bar. They
+/// get this many times the margin.
 pub(super) const STRAY_MARGIN_TIMES: f32 = 2.0;
 
 /// A sketch is its codes, then the top 16 bits of its `f32` factor.
@@ -38,9 +32,8 @@ pub(crate) fn sketch_bytes(dims: usize) -> usize {
 const LEAST_SIGNED_DIMS: usize = 256;
 /// Signs stand for -0.5 and 0.5. For normal values, their factor is this many times the sketch's.
 pub(super) const SIGNS_FACTOR: f64 = 2.213;
-/// As [`ERROR_SPREAD`] and [`MARGIN`]. The best rows lie fewer of these wider spreads above the bar.
+/// As [`ERROR_SPREAD`].
 pub(super) const SIGNS_ERROR_SPREAD: f32 = 0.301;
-const SIGNS_MARGIN: f32 = 1.7;
 
 /// Zero, for rows that are too narrow to have any. They end with the sketch's factor.
 pub(super) fn sign_bytes(dims: usize) -> usize {
@@ -159,65 +152,29 @@ pub(super) fn turned(values: &[i16]) -> Vec<f32> {
     sketcher.blocks.into_flattened()
 }
 
-/// A query, made ready to test sketches against.
-pub(super) struct Screen {
-    pub query: SketchQuery,
-    /// The score that one step of a sketch's dot product is worth, at factor 1.
-    unit: f64,
-    /// The query's offset with the usual margin, and with the wide one.
-    offsets: [i32; 2],
-}
-
-impl Screen {
-    pub fn new(values: &[i16], scale: f32, is_of_signs: bool) -> Self {
-        let turned = turned(values);
-        let (narrow, narrow_scale) = narrowed(&turned);
-        let mut values: Vec<i8> = narrow.collect();
-        let sum = |term: fn(i32) -> i32| values.iter().map(|&value| term(value.into())).sum::<i32>() as f32;
-        let (margin, middle, factor) = match is_of_signs {
-            true => (SIGNS_MARGIN * SIGNS_ERROR_SPREAD, 0.5, SIGNS_FACTOR),
-            false => (MARGIN * ERROR_SPREAD, 1.5, 1.0),
-        };
-        let offsets = [margin, STRAY_MARGIN_TIMES * margin].map(|margin| {
-            (margin * sum(|value| value * value).sqrt() - middle * sum(|value| value)).ceil() as i32
-        });
-        values.resize(values.len().next_multiple_of(SKETCH_DIMS << usize::from(is_of_signs)), 0);
-        Self {
-            query: SketchQuery { values: values.as_chunks().0.to_vec(), offset: offsets[0], is_of_signs },
-            offsets,
-            unit: f64::from(scale) * f64::from(narrow_scale) * factor,
-        }
-    }
-
-    pub fn with_wide_margin(&mut self, is_wide: bool) -> &Self {
-        self.query.offset = self.offsets[usize::from(is_wide)];
-        self
-    }
-
-    /// What the kernel must ask of a row that has to score this much more than the centre of its cell.
-    pub fn bar(&self, gap: f64) -> f32 {
-        (gap / self.unit) as f32
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
-    use crate::{Vectors, encode_dense, kernel::Blocks};
+    use crate::{
+        Vectors,
+        dense::{merit::Promises, scorer::Scorer},
+        encode_dense,
+        kernel::Blocks,
+    };
 
-    /// Every row is given its own score as the bar, so the share that pass shows both the scale and the spread.
+    /// That share shows both the scale and the spread.
     #[test]
-    fn a_row_at_the_bar_passes_as_often_as_the_margin_says() {
+    fn a_sketch_promises_its_rows_score_as_often_as_the_margin_says() {
         const ROWS: usize = 4000;
         let random = &mut StdRng::seed_from_u64(1);
-        for (dims, is_of_signs, expected) in
-            [(64, false, 0.94), (320, false, 0.94), (320, true, 0.96), (768, true, 0.96)]
-        {
+        for dims in [64, 192, 320, 768] {
+            let is_of_signs = sign_bytes(dims) > 0;
             let query = Vec::from_iter((0..dims).map(|_| random.random_range(-1.0..1.0_f32)));
-            let (values, scale) = Vectors::quantize(&query, dims).unwrap().first(dims);
-            let (screen, mut sketcher) = (Screen::new(&values, scale, is_of_signs), Sketcher::default());
+            let scorer = Scorer::new(&Vectors::quantize(&query, dims).unwrap(), dims);
+            let (promises, mut sketcher, mut scores) =
+                (Promises::new(&scorer, true), Sketcher::default(), Vec::new());
             let (mut plane, mut blocks, mut passed) = (Vec::new(), Blocks::default(), Vec::new());
             for row in 0..ROWS as u32 {
                 let vector =
@@ -230,12 +187,16 @@ mod tests {
                     plane.extend(sketch)
                 }
                 blocks.rows.push(row);
-                blocks.set_bar(screen.bar(query.iter().zip(&vector).map(|(a, b)| f64::from(a * b)).sum()));
+                blocks.set_bar(promises.bar(Some(0.0)));
+                scores.push(query.iter().zip(&vector).map(|(a, b)| a * b).sum::<f32>());
             }
             blocks.end_list(0);
-            Kernel::best().screen(&screen.query, 0.0, (&[&plane], &blocks), &mut passed);
-            let share = passed.len() as f32 / ROWS as f32;
-            assert!((share - expected).abs() < 0.025, "{share} at {dims} dimensions, signs {is_of_signs}");
+            Kernel::best().screen(&promises.query, f32::NEG_INFINITY, (&[&plane], &blocks), &mut passed);
+            let share =
+                passed.iter().filter(|it| promises.promise(it.lead) >= scores[it.entry as usize]).count()
+                    as f32
+                    / ROWS as f32;
+            assert!((share - 0.91).abs() < 0.025, "{share} at {dims} dimensions, signs {is_of_signs}");
         }
     }
 }

@@ -5,8 +5,8 @@ use tidemark_core::SlotRange;
 
 use super::{Sample, Stop, k_means, mean, quantile, trainer::MOST_CELLS, trial::Trial};
 use crate::{
-    Codebook, CodebookVersion, Directive, Generation, Reach,
-    cells::{Centroids, Rules},
+    Codebook, Directive, Generation, Reach,
+    cells::{Centroids, NEWEST_VERSION, Rules},
     kernel::BLOCK_CELLS,
 };
 
@@ -121,7 +121,7 @@ pub(super) fn install(
         second_below: quantile(&mut fits, SECOND_SHARE),
         most_stretch: Some(LENGTH_ERROR * quantile(&mut stretches, 1.0 - LONG_SHARE)),
         scatter: None,
-        version: CodebookVersion::NEWEST,
+        version: NEWEST_VERSION,
         trained_cells: cells,
     };
     let under = |rules| {
@@ -139,5 +139,5 @@ pub(super) fn install(
             UNAUDITED_TOLERANCE * trial.fit()
         }
     };
-    Some(Directive::Install { codebook: tolerating(tolerance).bytes().clone(), reach: Reach::EVERYTHING })
+    Some(Directive::Install { codebook: tolerating(tolerance).bytes().clone(), reach: Reach::default() })
 }

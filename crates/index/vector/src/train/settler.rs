@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Assignment, Crew, Directive, Generation,
-    dense::{Leaders, row_width},
+    dense::{promised_share, row_width},
     kernel::BLOCK_CELLS,
 };
 
@@ -141,7 +141,7 @@ impl Settler {
         let strays = sampled(SAMPLE_BYTES / width)?;
         let mut strays = if has_drifted { strays } else { strays.without_long(codebook).0 };
         let mut fits = strays.fits(codebook.centroids());
-        let least_gaining = LEAST_GAINING.max(Leaders::promised(corpus.slots()) / GAINING_ONE_IN);
+        let least_gaining = LEAST_GAINING.max(promised_share(corpus.slots()) / GAINING_ONE_IN);
         let mut cells = NewCells::new(codebook);
         let tried = (strays.len() / ROWS_A_CELL).min(cells.room()) / BLOCK_CELLS * BLOCK_CELLS;
         if tried > 0 {

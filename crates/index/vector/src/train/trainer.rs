@@ -17,8 +17,7 @@ use super::{
     trial::Trial,
 };
 use crate::{
-    Assignment, Codebook, CodebookVersion, Crew, Directive, Generation, cells::Rules, dense::row_width,
-    kernel::BLOCK_CELLS,
+    Assignment, Codebook, Crew, Directive, Generation, cells::Rules, dense::row_width, kernel::BLOCK_CELLS,
 };
 
 /// A partition with fewer rows is scanned whole in about the time that probing would take.
@@ -155,8 +154,8 @@ impl Trainer {
         let rules = codebook.and_then(|codebook| codebook.rules());
         if documents < LEAST_ROWS {
             self.measured = None;
-            // A split waits for an earlier codebook to go, and so may an erasure.
-            if codebook.is_some_and(|codebook| codebook.version() < CodebookVersion::NEWEST) {
+            // An erasure may wait for an earlier codebook to go.
+            if codebook.is_some_and(|codebook| !codebook.is_current()) {
                 return self.retrain(corpus, generation, 0.0, now, stop);
             }
             let scan_everything = Directive::Tolerate { generation, tolerance: 0.0 };
@@ -173,9 +172,7 @@ impl Trainer {
         if generation == Generation(0) && is_premature {
             return None;
         }
-        let Some((codebook, rules)) =
-            codebook.filter(|it| it.version() == CodebookVersion::NEWEST).zip(rules)
-        else {
+        let Some((codebook, rules)) = codebook.filter(|it| it.is_current()).zip(rules) else {
             let tolerance = rules.map_or(0.0, |rules| rules.tolerance);
             return self.retrain(corpus, generation, tolerance, now, stop);
         };

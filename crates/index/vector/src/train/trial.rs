@@ -12,7 +12,7 @@ use super::{Corpus, Sample, Stop, mean, quantile, sample::may_train};
 use crate::{
     Codebook, Crew, Vectors,
     cells::{Centroids, LEVELS, Ruler, count_levels, stopping},
-    dense::{Goal, Leaders, PROMISED_CANDIDATES, Place},
+    dense::{Goal, PROMISED_CANDIDATES, Place, promised_share},
     quantize::{self, narrowed},
 };
 
@@ -196,7 +196,7 @@ impl Trial {
         let kinds = KINDS.into_iter().flat_map(|kind| [kind; QUERIES_OF_A_KIND]);
         let queries: Vec<Query> =
             kinds.map(|kind| Query::new(kind, codebook, sources, fresh, &weights, random)).collect();
-        let share = Leaders::promised(slots);
+        let share = promised_share(slots);
         let measured = share.max(LEAST_MEASURED);
         let followed = measured * Goal::first(PROMISED_CANDIDATES).followed / PROMISED_CANDIDATES;
         let filters = filters(sources, &queries);
@@ -267,7 +267,7 @@ fn course(
     let (mut lowest, mut cells, all_cells) = (LEVELS as u16, 0, counts.iter().sum::<u32>());
     while lowest > 0 {
         let (levels, after) =
-            stopping::next_round(lowest, cells, false, |level| counts[usize::from(level)] as usize);
+            stopping::next_round(lowest, cells, |level| counts[usize::from(level)] as usize);
         found_after[levels.start.into()..levels.end.into()].fill(stopping::found_after(cells, after));
         (lowest, cells) = (levels.start, after);
         let is_found = |row: &&Listed| row.level.is_none_or(|level| u16::from(level) >= lowest);
@@ -276,7 +276,7 @@ fn course(
         let leaders = (followed, followed - lateness.clone().count());
         let last = found.get(followed - 1).copied().unwrap_or(&filed[filed.len() - 1]);
         let lead = last.score - ruler.score_below(lowest);
-        let late_yield = stopping::late_yield(lateness, leaders, 1.0, cells) / stopping::growth(cells);
+        let late_yield = stopping::late_yield(lateness, leaders, cells) / stopping::growth(cells);
         let measured = filed[..measured].iter().filter(|row| row.counts);
         let missed = measured.clone().filter(|row| !is_found(row)).count();
         course.push(Step {
@@ -474,7 +474,7 @@ fn every_kind_of_query_aims_clear_above_the_promise() {
 fn a_trial_sees_searches_stop_at_cells_that_a_filter_has_emptied() {
     use rand::SeedableRng;
 
-    use crate::{CodebookVersion, Directive, Generation, cells::Rules};
+    use crate::{Directive, Generation, cells::Rules};
 
     const DIMS: usize = 64;
     let random = &mut StdRng::seed_from_u64(1);
@@ -492,7 +492,7 @@ fn a_trial_sees_searches_stop_at_cells_that_a_filter_has_emptied() {
         panic!("training makes a codebook");
     };
     let newest = Codebook::open(codebook).unwrap();
-    let rules = Rules { scatter: None, version: CodebookVersion::Merit, ..newest.rules().unwrap() };
+    let rules = Rules { scatter: None, ..newest.rules().unwrap() };
     let cells = (newest.centroids().rows(), &vec![newest.fit(); newest.cells()][..]);
     let careless = Codebook::new(Generation(1), DIMS, cells, newest.fit(), rules).unwrap();
     rows.assign(newest.centroids(), &|| false);

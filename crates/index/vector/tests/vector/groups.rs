@@ -2,7 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use rand::{SeedableRng, rngs::StdRng};
-use tidemark_vector::{CodebookVersion, Trainer, Vectors};
+use tidemark_vector::{Trainer, Vectors};
 
 use crate::{
     Topics,
@@ -13,7 +13,7 @@ const ROWS: usize = 150_000;
 const GROUPS: usize = 4;
 
 /// For queries from the first group, the recall among one other group, among all the others, and among those and a few of the first.
-fn recalls(dims: usize, version: CodebookVersion) -> [f64; 3] {
+fn recalls(dims: usize) -> [f64; 3] {
     let random = &mut StdRng::seed_from_u64(1);
     let (topics, groups) = (Topics::new(random, dims, 5000), Topics::new(random, dims, GROUPS));
     let mut vector = |group: usize| {
@@ -27,7 +27,6 @@ fn recalls(dims: usize, version: CodebookVersion) -> [f64; 3] {
     partition.add(&Vec::from_iter((0..ROWS).flat_map(|row| vector(row % GROUPS))), true);
     partition.settle(&mut Trainer::new(dims, 1), 0);
     partition.merge(&[1.0]);
-    partition.relabel_codebooks(version);
 
     let queries = Vec::from_iter((0..12).map(|_| Vectors::quantize(&vector(0), dims).unwrap()));
     let filters: [fn(&usize) -> bool; 3] =
@@ -41,19 +40,12 @@ fn recalls(dims: usize, version: CodebookVersion) -> [f64; 3] {
 
 #[test]
 fn a_search_goes_on_past_cells_that_have_nothing_eligible() {
-    let recalls = recalls(64, CodebookVersion::NEWEST);
+    let recalls = recalls(64);
     assert!(recalls.iter().all(|&recall| recall >= 0.95), "{recalls:?}");
 }
 
 #[test]
 fn a_search_of_wide_vectors_goes_on_past_cells_that_have_nothing_eligible() {
-    let recalls = recalls(384, CodebookVersion::NEWEST);
+    let recalls = recalls(384);
     assert!(recalls.iter().all(|&recall| recall >= 0.95), "{recalls:?}");
-}
-
-/// Holds of 0.4.0 must replay as they did.
-#[test]
-fn under_version_6_a_search_still_stops_at_such_cells() {
-    let recalls = recalls(64, CodebookVersion::Merit);
-    assert!(recalls[1] < 0.5, "{recalls:?}");
 }

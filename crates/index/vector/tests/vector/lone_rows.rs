@@ -36,7 +36,7 @@ const NO_BLANKS: (f32, f32) = (1.0, 1.0);
 fn filed(vectors: &[f32], codebook: &Bytes) -> Partition {
     let mut partition = Partition::new(DIMS);
     partition.add(vectors, true);
-    partition.apply(&Directive::Install { codebook: codebook.clone(), reach: Reach::EVERYTHING });
+    partition.apply(&Directive::Install { codebook: codebook.clone(), reach: Reach::default() });
     partition.apply(&Directive::Move { generation: Generation(1), below: 256 });
     partition
 }
@@ -70,6 +70,6 @@ fn a_small_index_does_not_keep_a_codebook_under_which_it_cannot_be_split() {
         let mut partition = filed(&noise(random, 40 * DIMS, 1.0), &codebook(version, NO_BLANKS));
         partition.settle(&mut Trainer::new(DIMS, 1), 0);
         let (assignment, codebooks) = partition.assignment();
-        assert!(!assignment.depends_on_partitions(&codebooks), "version {version}");
+        assert!(assignment.is_by_merit(&codebooks), "version {version}");
     }
 }

@@ -7,9 +7,9 @@ use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, SlotRange};
 use tidemark_segment::{Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_vector::{
-    Assignment, CellTable, Codebook, CodebookVersion, Codebooks, Corpus, Crew, DenseCollector, DenseSearch,
-    DenseSegment, Directive, Effect, Matching, Moved, Part, Probes, RowId, RowLocator, Sample, Settler,
-    Shortcuts, Standing, Subset, TableView, TableWriter, TagFilter, Tags, Trainer, Vectors, encode_dense,
+    Assignment, CellTable, Codebooks, Corpus, Crew, DenseCollector, DenseSearch, DenseSegment, Directive,
+    Effect, Matching, Moved, Part, Probes, RowId, RowLocator, Sample, Settler, Shortcuts, Subset, TableView,
+    TableWriter, TagFilter, Tags, Trainer, Vectors, encode_dense,
 };
 
 pub fn written<F: Format, T>(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<T>) -> (F, T) {
@@ -167,7 +167,7 @@ impl Partition {
                     moving.map(|(segment, row, document)| (document, segment.content(row))).unzip();
                 self.insert(&documents, contents, Some(moved));
             }
-            Effect::Ignored | Effect::Tuned => {}
+            Effect::Ignored => {}
             Effect::Unreadable(version) => panic!("version {version}"),
         }
         effect
@@ -177,24 +177,6 @@ impl Partition {
     pub fn settle(&mut self, trainer: &mut Trainer, second: u64) -> Vec<Directive> {
         let (mut settler, now) = (Settler::new(self.dims, second), std::time::Duration::from_secs(second));
         self.follow(|own| settler.step(own, &|| false).or_else(|| trainer.step(own, now, &|| false)))
-    }
-
-    /// Versions 4 to 7 are trained and laid out alike, and differ only in how they are searched.
-    pub fn relabel_codebooks(&mut self, version: CodebookVersion) {
-        for codebook in self.codebooks.values_mut() {
-            let (sections, mut bytes) = (Sections::open(codebook.bytes().clone()).unwrap(), Vec::new());
-            let mut out = SectionWriter::new(&mut bytes);
-            let header = [&(version as u32).to_le_bytes(), &sections.get("c.header").unwrap()[4..]].concat();
-            out.section("c.header", &header).unwrap();
-            for name in ["c.cells", "c.length", "c.rules", "c.second", "c.long"] {
-                out.section(name, &sections.get(name).unwrap()).unwrap();
-            }
-            if version >= CodebookVersion::Clearance {
-                out.section("c.spread", &sections.get("c.spread").unwrap()).unwrap();
-            }
-            out.finish().unwrap();
-            *codebook = Codebook::open(bytes.into()).unwrap().into();
-        }
     }
 
     pub fn settle_strays(&mut self) -> Vec<Directive> {
@@ -254,7 +236,7 @@ impl Partition {
         let table = table.map(|(table, filter)| TableView { table, step: u64::MAX, filter, locator: self });
         let Search { query, probes, exact, candidates, .. } = search;
         let slots = SlotRange::of_partition(0, search.partitions);
-        let mut top = Top { partition: self, search, best: Vec::new(), sealed_since: 0 };
+        let mut top = Top { partition: self, search, best: Vec::new() };
         DenseSearch {
             query,
             probes,
@@ -335,7 +317,6 @@ struct Top<'a> {
     partition: &'a Partition,
     search: Search<'a>,
     best: Vec<(f32, u32)>,
-    sealed_since: usize,
 }
 
 impl DenseCollector for Top<'_> {
@@ -352,31 +333,20 @@ impl DenseCollector for Top<'_> {
     }
 
     fn offer(&mut self, segment: usize, Scored { row, score }: Scored) -> bool {
-        match self.standing(segment, row) {
-            Standing::Ineligible => {}
-            Standing::Withheld => self.sealed_since += 1,
-            Standing::Eligible => {
-                let document = self.partition.segments[segment].1[row as usize];
-                let place = self.best.partition_point(|&(s, d)| s > score || s == score && d < document);
-                self.best.insert(place, (score, document));
-                self.best.truncate(self.search.depth);
-            }
+        let document = self.partition.segments[segment].1[row as usize];
+        let is_sealed = self.search.sealed.is_some_and(|set| set.contains(document as usize));
+        let is_eligible = self.counts(segment, row) && !is_sealed;
+        if is_eligible {
+            let place = self.best.partition_point(|&(s, d)| s > score || s == score && d < document);
+            self.best.insert(place, (score, document));
+            self.best.truncate(self.search.depth);
         }
-        false
+        is_eligible
     }
 
-    fn standing(&self, segment: usize, row: u32) -> Standing {
-        let passes = |&document: &u32| self.search.eligible.is_none_or(|set| set.contains(document as usize));
-        let is_sealed = |document| self.search.sealed.is_some_and(|set| set.contains(document as usize));
-        match self.partition.live_document(segment, row).filter(passes) {
-            None => Standing::Ineligible,
-            Some(document) if is_sealed(document) => Standing::Withheld,
-            Some(_) => Standing::Eligible,
-        }
-    }
-
-    fn withheld(&self) -> usize {
-        self.sealed_since
+    fn counts(&self, segment: usize, row: u32) -> bool {
+        let passes = |document: u32| self.search.eligible.is_none_or(|set| set.contains(document as usize));
+        self.partition.live_document(segment, row).is_some_and(passes)
     }
 
     fn start_over(&mut self) {

@@ -1,4 +1,5 @@
-//! Commits filed under each version of codebook answer exactly as they did when it was new, on any processor.
+//! The released rule gives the same bits on any processor, also during a move from each earlier version of codebook.
+//! Under those alone, every search is exact.
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::SectionWriter;
@@ -50,41 +51,47 @@ pub fn install(dims: usize, version: u32, generation: u32) -> Directive {
     if version >= 4 {
         out.section("c.long", &1.4_f32.to_le_bytes()).unwrap();
     }
+    if version >= 7 {
+        out.section("c.spread", &4_f32.to_le_bytes()).unwrap();
+    }
     out.finish().unwrap();
     let floors: [u8; 32] = std::array::from_fn(|band| (8 * band).saturating_sub(44) as u8);
     Directive::Install { codebook: codebook.into(), reach: postcard::from_bytes(&floors).unwrap() }
 }
 
-/// How many answers are not exact, and a digest of them all, as two generations of these versions come in.
-fn answers(dims: usize, [first, second]: [u32; 2]) -> (usize, u64) {
+/// How many answers are not exact, and a digest of them all, as a generation of this version is followed by one of version 7.
+fn answers(dims: usize, first: u32) -> (usize, u64) {
     let documents = if dims == DIMS { DOCUMENTS } else { DOCUMENTS / 8 };
     let mut partition = Partition::new(dims);
     partition.add(&(0..documents).flat_map(|number| near_a_centroid(dims, number)).collect::<Vec<_>>(), true);
     let move_to = |generation, below| Directive::Move { generation: Generation(generation), below };
     let (mut digest, mut approximate) = (0, 0);
-    let mut directives = vec![
+    let generation = Generation(2);
+    let centroids =
+        (CELLS..CELLS + 32).flat_map(|seed| values(dims, seed)).map(|value| value as u8).collect();
+    let directives = [
         install(dims, first, 1),
         move_to(1, 100),
         move_to(1, 256),
-        install(dims, second, 2),
+        install(dims, 7, 2),
         move_to(2, 200),
+        Directive::AddCells { generation, centroids, lengths: vec![length(dims); 32] },
+        Directive::Settle { generation, shares: 0..150, least_fit: 0.55 },
     ];
-    if second >= 3 {
-        let generation = Generation(2);
-        let centroids =
-            (CELLS..CELLS + 32).flat_map(|seed| values(dims, seed)).map(|value| value as u8).collect();
-        directives.push(Directive::AddCells { generation, centroids, lengths: vec![length(dims); 32] });
-        directives.push(Directive::Settle { generation, shares: 0..150, least_fit: 0.55 });
-    }
-    for directive in directives {
-        partition.apply(&directive);
+    for (step, directive) in directives.iter().enumerate() {
+        partition.apply(directive);
         for number in 0..60 {
             let query = Vectors::quantize(&near_a_centroid(dims, documents + number), dims).unwrap();
             let eligible: FixedBitSet = (0..documents).step_by([1, 7, 101][number % 3]).collect();
             let partitions = [1, 2, 8, 128][number % 4];
             let search = Search { partitions, eligible: Some(&eligible), ..Search::new(&query) };
             let hits = partition.search(search);
-            approximate += usize::from(hits != partition.search(Search { exact: true, ..search }));
+            let is_exact = hits == partition.search(Search { exact: true, ..search });
+            if first < 7 && step < 3 {
+                assert!(is_exact, "version {first}");
+                continue;
+            }
+            approximate += usize::from(!is_exact);
             for (score, document) in hits {
                 digest = mix(digest ^ (u64::from(score.to_bits()) << 32 | u64::from(document)));
             }
@@ -93,59 +100,27 @@ fn answers(dims: usize, [first, second]: [u32; 2]) -> (usize, u64) {
     (approximate, digest)
 }
 
+/// The figures are those of the code of version 0.5.0.
 #[test]
-fn whole_cells_give_their_recorded_answers() {
-    assert_eq!(answers(DIMS, [1, 1]), (174, 17_507_973_282_756_653_647));
-}
-
-#[test]
-fn sketches_give_their_recorded_answers() {
+fn the_rule_gives_its_recorded_answers() {
     assert_eq!(
-        [answers(DIMS, [1, 2]), answers(DIMS, [2, 2])],
-        [(148, 4_205_225_316_321_166_911), (126, 6_915_476_912_637_408_905)]
-    );
-}
-
-#[test]
-fn yield_and_strays_give_their_recorded_answers() {
-    assert_eq!(
-        [answers(DIMS, [2, 3]), answers(DIMS, [3, 3])],
-        [(200, 1_931_293_555_042_607_199), (202, 8_760_131_582_138_574_247)]
-    );
-}
-
-#[test]
-fn long_strays_give_their_recorded_answers() {
-    assert_eq!(
-        [answers(DIMS, [3, 4]), answers(WIDE, [4, 4])],
-        [(114, 731_456_375_674_654_909), (8, 5_599_125_583_059_929_722)]
-    );
-}
-
-#[test]
-fn deep_searches_give_their_recorded_answers() {
-    assert_eq!(answers(DIMS, [4, 5]), (18, 5_587_939_969_094_042_619));
-}
-
-#[test]
-fn merit_gives_its_recorded_answers() {
-    assert_eq!(
-        [answers(DIMS, [1, 6]), answers(DIMS, [6, 6]), answers(WIDE, [2, 6]), answers(WIDE, [5, 6])],
+        [1, 2, 3, 4, 5, 6, 7].map(|first| answers(DIMS, first)),
         [
-            (121, 6_113_526_606_404_781_734),
-            (28, 15_546_457_231_521_426_221),
-            (88, 12_450_879_279_478_632_198),
-            (21, 4_525_839_919_265_716_308)
+            (37, 7_196_488_809_561_942_402),
+            (50, 1_959_019_797_583_015_715),
+            (31, 1_038_168_964_045_151_570),
+            (0, 11_588_919_149_057_835_466),
+            (0, 11_588_919_149_057_835_466),
+            (0, 11_588_919_149_057_835_466),
+            (12, 11_615_209_275_548_965_685)
         ]
     );
 }
 
 #[test]
-fn wide_sketches_give_their_recorded_answers() {
-    assert_eq!(answers(WIDE, [2, 2]), (54, 3_360_085_794_345_231_911));
-}
-
-#[test]
 fn signs_give_their_recorded_answers() {
-    assert_eq!(answers(WIDE, [2, 3]), (72, 17_097_567_200_974_303_611));
+    assert_eq!(
+        [2, 5, 7].map(|first| answers(WIDE, first)),
+        [(62, 13_615_399_698_156_090_999), (12, 14_470_195_456_151_458_804), (26, 7_855_979_455_827_865_990)]
+    );
 }

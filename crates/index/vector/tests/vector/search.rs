@@ -4,8 +4,7 @@ use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_segment::SectionWriter;
 use tidemark_vector::{
-    Assignment, CodebookVersion, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Trainer,
-    Vectors, train,
+    Assignment, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Trainer, Vectors, train,
 };
 
 use crate::{
@@ -126,7 +125,7 @@ fn directives_that_do_not_fit_are_ignored() {
         lengths: vec![1.0; cells],
     };
     let [once, twice] = [1 << 20 | 1, 2 << 20 | 1];
-    let tune = |generation| Directive::Tune { generation: Generation(generation), reach: Reach::EVERYTHING };
+    let tune = |generation| Directive::Tune { generation: Generation(generation), reach: Reach::default() };
 
     let (mut assignment, mut codebooks) = (Assignment::default(), Codebooks::new());
     assert!(matches!(assignment.apply(&first.encode(), &codebooks, DIMS + 1), Effect::Ignored));
@@ -179,7 +178,7 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
     let mut out = SectionWriter::new(&mut newer_codebook);
     out.section("c.header", &[9, 1, DIMS as u32, 0].map(u32::to_le_bytes).concat()).unwrap();
     out.finish().unwrap();
-    let install = Directive::Install { codebook: newer_codebook.into(), reach: Reach::EVERYTHING };
+    let install = Directive::Install { codebook: newer_codebook.into(), reach: Reach::default() };
 
     assert!(matches!(
         Assignment::default().apply(&newer_directive.into(), &codebooks, DIMS),
@@ -280,7 +279,7 @@ fn recall_holds_however_many_of_the_best_are_sealed_later() {
 /// A topic has few rows, so a search finds its best at once, and the next only far off.
 fn recall_after_later_seals<const N: usize>(
     (partitions, rows, topics): (u16, usize, usize),
-    version: CodebookVersion,
+
     sealed_rows: [usize; N],
 ) -> [f64; N] {
     let random = &mut StdRng::seed_from_u64(7);
@@ -288,7 +287,7 @@ fn recall_after_later_seals<const N: usize>(
     partition.partitions = partitions;
     partition.add(&topics.vectors(random, rows, 0.8), true);
     partition.settle(&mut Trainer::new(64, 1), 0);
-    partition.relabel_codebooks(version);
+
     partition.merge(&[1.0]);
     let queries = topics.queries(random, 50);
     sealed_rows.map(|best| {
@@ -314,56 +313,9 @@ fn later_seals_leave_a_good_list_at_the_tolerance_that_an_audit_fits() {
         ((8, 60_000, 4096), [20, 25, 30]),
         ((32, 30_000, 2000), [15, 20, 25]),
     ] {
-        let recalls = recall_after_later_seals(shape, CodebookVersion::NEWEST, sealed);
+        let recalls = recall_after_later_seals(shape, sealed);
         assert!(recalls.iter().all(|&recall| recall >= 0.95), "{shape:?}: {recalls:?}");
     }
-}
-
-#[test]
-fn later_seals_leave_a_good_list_under_a_codebook_of_an_earlier_version() {
-    for (shape, sealed) in [
-        ((2, 30_000, 1200), [10, 20, 24, 30, 50]),
-        ((8, 30_000, 2000), [3, 5, 10, 25, 100]),
-        ((32, 30_000, 2000), [2, 3, 5, 20, 25]),
-    ] {
-        let recalls = recall_after_later_seals(shape, CodebookVersion::Lengths, sealed);
-        assert!(recalls.iter().all(|&recall| recall >= 0.95), "{shape:?}: {recalls:?}");
-    }
-}
-
-/// A row that keeps its rank in its partition keeps its place among the cluster's candidates, wherever those end.
-#[test]
-fn later_seals_lower_no_rank_under_a_codebook_of_an_earlier_version() {
-    let random = &mut StdRng::seed_from_u64(8);
-    let topics = Topics::new(random, 64, 2000);
-    let mut partition = Partition::new(64);
-    partition.partitions = 8;
-    partition.add(&topics.vectors(random, 30_000, 0.8), true);
-    partition.settle(&mut Trainer::new(64, 1), 0);
-    partition.relabel_codebooks(CodebookVersion::Lengths);
-    partition.merge(&[1.0]);
-
-    let (mut lowered, mut substitutes) = (0, 0);
-    for (number, query) in topics.queries(random, 300).iter().enumerate() {
-        let (partitions, depth) = [(2, 70), (8, 17), (8, 30)][number % 3];
-        let search = Search { partitions, depth, ..Search::new(query) };
-        let (first, all) = (partition.search(search), partition.search(Search { depth: 400, ..search }));
-        // A third of the partition's share: its best rows, or its last.
-        let share = 100 / usize::from(partitions);
-        let ranks = [0..share / 3 + 1, 2 * share / 3 - 2..share][number % 2].clone();
-        let sealed: FixedBitSet = first[ranks].iter().map(|hit| hit.1 as usize).collect();
-        let search = Search { sealed: Some(&sealed), ..search };
-        let later = partition.search(search);
-        let is_lowered = |(rank, hit): (usize, &(_, u32))| {
-            !sealed.contains(hit.1 as usize) && !later[..=rank].contains(hit)
-        };
-        lowered += usize::from(first.iter().enumerate().any(is_lowered));
-        substitutes += later.iter().filter(|hit| !all.contains(hit)).count();
-        assert!(later.len() == depth && later.windows(2).all(|pair| pair[0] != pair[1]), "query {number}");
-        assert_eq!(partition.search(Search { depth: 5, ..search }), later[..5]);
-    }
-    assert_eq!(lowered, 0, "searches in which an unsealed hit lost rank");
-    assert!(substitutes > 0, "no neighbour that was missed took a sealed row's place");
 }
 
 /// After a forced recovery, two partitions may have different codebooks under one number.

@@ -4,9 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_vector::{
-    CodebookVersion, Corpus, Crew, Directive, Effect, Generation, Sample, Trainer, Vectors, train,
-};
+use tidemark_vector::{Corpus, Crew, Directive, Effect, Generation, Sample, Trainer, Vectors, train};
 
 use crate::{
     Topics, noise,
@@ -246,7 +244,7 @@ fn a_codebook_of_an_earlier_version_is_replaced() {
         partition.settle(&mut trainer(), 0);
         let (assignment, codebooks) = partition.assignment();
         assert_eq!((trainings(&partition), assignment.moved()), (2, None));
-        assert_eq!(codebooks[&assignment.newest()].version(), CodebookVersion::NEWEST);
+        assert!(codebooks[&assignment.newest()].is_current());
     }
 }
 

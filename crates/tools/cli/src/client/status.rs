@@ -6,7 +6,10 @@ use anyhow::Result;
 use indicatif::HumanBytes;
 use tidemark_client::{
     Client, ClientOptions,
-    api::{IndexStatus, NodeRole, NodeState, NodeStatus, SplitPhase, SplitStatus, Status, ZoneShortfall},
+    api::{
+        IndexStatus, MigrationStatus, NodeRole, NodeState, NodeStatus, SplitPhase, SplitStatus, Status,
+        ZoneShortfall,
+    },
 };
 use tidemark_core::Index;
 use tidemark_env::{Clock, SystemClock};
@@ -96,7 +99,7 @@ fn describe(status: &Status) -> String {
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_lost_batches(index, of)));
     parts.extend(describe_archive(status));
-    parts.extend(describe_resplit(status));
+    parts.extend(status.nodes.iter().filter_map(describe_migration));
     parts.extend(status.split.as_ref().map(describe_split));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_late_writer(index, of)));
     parts.join("\n\n")
@@ -141,16 +144,15 @@ pub fn describe_split(SplitStatus { phase, from, to, shards }: &SplitStatus) -> 
     format!("The cluster is being split from {from} to {to} partitions: {progress}.")
 }
 
-fn describe_resplit(status: &Status) -> Option<String> {
-    let left = Some(status.documents_to_resplit).filter(|&left| left > 0)?;
-    let outlook = match status.resplit_lacks_room {
-        true => "The cluster will split them again once every shard has more free disk",
-        false => "The cluster is splitting them again",
-    };
-    Some(format!(
-        "{left} of {} filings are still under an earlier version's rules for words. {outlook}.",
-        status.indexes.keyword.documents
-    ))
+fn describe_migration(NodeStatus { address, migration, .. }: &NodeStatus) -> Option<String> {
+    let MigrationStatus { rows, rows_left, lacking_bytes } = (*migration)?;
+    let progress = format!(
+        "{address} is rebuilding its keyword index for this version: {rows_left} of {rows} rows are left."
+    );
+    Some(match lacking_bytes {
+        0 => progress,
+        _ => format!("{progress} It waits for {} more free disk.", HumanBytes(lacking_bytes)),
+    })
 }
 
 /// Only while a replica has been away or behind for long enough to need it.
@@ -210,6 +212,7 @@ mod tests {
             state,
             zone: None,
             disk_bytes: None,
+            migration: None,
             queue_wait_ms: None,
             delay_ms: None,
             lag_ms: None,

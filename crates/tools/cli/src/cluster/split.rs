@@ -1,13 +1,10 @@
 //! `tidemark admin split`: more partitions for a cluster that serves.
 
-use std::{
-    io::{self, IsTerminal},
-    time::Duration,
-};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
-use tidemark_backup::Cluster;
+
 use tidemark_core::SLOTS;
 use tidemark_gateway::split_status;
 use tidemark_map::{ShardsForSplit, current_map};
@@ -15,10 +12,7 @@ use tidemark_rpc::Rpc;
 use tokio::time::{Instant, sleep};
 
 use super::link::CallerArgs;
-use crate::client::{
-    output::{confirm, print, table},
-    status::describe_split,
-};
+use crate::client::{output::print, status::describe_split};
 
 const POLL: Duration = Duration::from_millis(500);
 
@@ -30,11 +24,11 @@ pub struct Args {
     /// Show the progress, and end when the split has
     #[arg(long)]
     wait: bool,
-    /// Only say how many shards the split needs, and which holds it may change
+    /// Only say how many shards the split needs
     #[arg(long, conflicts_with = "wait")]
     dry_run: bool,
-    /// Accept that the listed holds, which are from an earlier version, may get other approximate dense candidates
-    #[arg(long)]
+    /// It has no effect: a split changes no hold
+    #[arg(long, hide = true)]
     accept_changed_holds: bool,
     /// Cancel the split that is under way, unless it has switched
     #[arg(long, conflicts_with_all = ["by", "wait", "dry_run", "accept_changed_holds"])]
@@ -44,7 +38,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (env, rpc, deadline) = args.caller.connect()?;
+    let (_env, rpc, deadline) = args.caller.connect()?;
     let join = &args.caller.link.join;
     let map = current_map(&rpc, join, deadline).await?;
     let running = split_status(&map);
@@ -64,8 +58,6 @@ pub async fn run(args: Args) -> Result<()> {
         print(format!(
             "A split from {from} to {to} partitions needs {needed} free shards. The cluster has {free}."
         ))?;
-        let cluster = Cluster::connect(env, rpc.clone(), join.clone(), args.caller.timeout).await?;
-        check_answers(&cluster, &args).await?;
         if args.dry_run {
             return Ok(());
         }
@@ -73,30 +65,6 @@ pub async fn run(args: Args) -> Result<()> {
         print("The split has begun, and goes on by itself. `tidemark status` shows its progress.")?;
     }
     if args.wait { wait(&rpc, &args.caller, to).await } else { Ok(()) }
-}
-
-/// Fails unless every answer keeps its bits, or the operator accepts the holds that may not.
-async fn check_answers(cluster: &Cluster, args: &Args) -> Result<()> {
-    ensure!(
-        !cluster.depends_on_partitions().await?,
-        "the dense index still has an earlier version's codebook, so a split would change its answers. The cluster \
-         replaces that by itself; try again later"
-    );
-    let holds = cluster.holds_that_depend_on_partitions().await?;
-    if holds.is_empty() {
-        return Ok(());
-    }
-    print(
-        "These holds are from an earlier version. After a split, their searches by `vector` without `exact` may get \
-         other candidates. Their other searches, and all receipts, stay as they are.",
-    )?;
-    print(table(["hold", "label"], holds.into_iter().map(|hold| [hold.id, hold.label])))?;
-    if args.dry_run || args.accept_changed_holds {
-        return Ok(());
-    }
-    let is_accepted = io::stdin().is_terminal() && confirm("A split can't be undone.")?;
-    ensure!(is_accepted, "nothing was changed; end those holds, or add --accept-changed-holds");
-    Ok(())
 }
 
 async fn wait(rpc: &Rpc, caller: &CallerArgs, to: u16) -> Result<()> {

@@ -1,10 +1,11 @@
-//! A hold repeats the answer that was cited, though a later release reads the query in another way.
+//! An earlier release's hold has its filings, and is read and split by today's rules. Its receipts keep their answers.
 
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 
@@ -12,49 +13,6 @@ use crate::{
     harness::*,
     upgrades::{create_to_store, pack, unpack},
 };
-
-#[tokio::test]
-async fn a_hold_of_0_3_0_keeps_that_versions_reading_of_a_query() {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/replayed/34e5082.tar.zst");
-    let (mut cluster, _turn) = unpack(&archive).await;
-    cluster.start_stopped().await;
-    let at = cluster.get("/v1/holds").await.unwrap()["holds"][0]["at"].take();
-    let search = async |text: &str, more: Value| {
-        cluster.post("/v1/search", with(json!({"text": text, "timeout_ms": 60_000}), more)).await.unwrap()
-    };
-    // That version took a name's words one by one, and refused neither of these.
-    for (text, words) in [
-        ("warrant NOT Officer v. Jury", "warrant (NOT officer) jury"),
-        ("warrant NOT Summary Judgment", "warrant (NOT summary) judgment"),
-    ] {
-        let expected = search(words, json!({"at": at, "limit": 10})).await;
-        assert_eq!(expected["warnings"], Value::Null);
-        let first = search(text, json!({"at": at, "limit": 5})).await;
-        let second = search(text, json!({"cursor": first["cursor"], "limit": 5})).await;
-        for (page, hits) in [(first, 0..5), (second, 5..10)] {
-            assert_eq!(page["hits"], json!(expected["hits"].as_array().unwrap()[hits]), "{text}");
-            assert_eq!(page["warnings"][0]["code"], "earlier_reading");
-        }
-    }
-
-    for text in ["\"[w]arrant\"", "warrant AND 2 How. 210", "T. V. A."] {
-        let answer = search(text, json!({"at": at})).await;
-        assert!(answer["warnings"].to_string().contains("may_differ"), "{text}");
-    }
-
-    let dims = cluster.get("/v1/status").await.unwrap()["dense_dims"].as_u64().unwrap();
-    for (exact, code) in [(false, json!("may_differ")), (true, Value::Null)] {
-        let answer =
-            search("warrant", json!({"at": at, "vector": vec![1; dims as usize], "exact": exact})).await;
-        assert_eq!(answer["warnings"][0]["code"], code);
-    }
-
-    let text = "warrant NOT Officer v. Jury";
-    let newest = search(text, json!({"session": cluster.load(&[]).await})).await;
-    let repeated = search(text, json!({"at": commits(&newest)})).await;
-    assert_eq!(repeated["understood"], "warrant NOT \"Officer v. Jury\"");
-    assert_eq!([&repeated["hits"], &repeated["warnings"]], [&newest["hits"], &Value::Null]);
-}
 
 const RECORD: &str = "record.json";
 /// Version 0.5.0 reads each of these in another way, or refuses it.
@@ -82,8 +40,16 @@ const REORDERED: [&str; 2] = ["Green v. United States", "U.S. v. Wade"];
 /// It quotes other passages or pages for these.
 const REQUOTED: [&str; 2] = ["laches", "warrant AND automobile AND consent"];
 
-fn archive_of_readings() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored_readings/a666f93.tar.zst")
+fn archive(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/{name}.tar.zst"))
+}
+
+fn record<T: DeserializeOwned>(cluster: &mut Cluster) -> T {
+    serde_json::from_slice(&fs::read(cluster.node("log-1").folder.with_file_name(RECORD)).unwrap()).unwrap()
+}
+
+fn warnings(answer: &Value) -> Vec<&str> {
+    answer["warnings"].as_array().into_iter().flatten().map(|it| it["code"].as_str().unwrap()).collect()
 }
 
 fn request(text: &str, more: Value) -> Value {
@@ -103,22 +69,76 @@ async fn two_pages(cluster: &Cluster, text: &str, more: Value) -> Option<Value> 
 }
 
 #[tokio::test]
-async fn holds_and_receipts_of_0_4_0_replay_under_every_changed_reading() {
-    let (mut cluster, _turn) = unpack(&archive_of_readings()).await;
-    let record = fs::read(cluster.node("log-1").folder.with_file_name(RECORD)).unwrap();
-    let record: Vec<(String, Value)> = serde_json::from_slice(&record).unwrap();
+async fn a_hold_of_0_4_0_is_read_as_a_new_search_is_and_its_receipts_keep_every_hit() {
+    let (mut cluster, _turn) = unpack(&archive("stored_readings/a666f93")).await;
+    let record: Vec<(String, Value)> = record(&mut cluster);
     assert_eq!(record.len(), REREAD.len() + REORDERED.len() + REQUOTED.len());
     cluster.start_stopped().await;
     let now = json!({"session": cluster.load(&[]).await});
     let kept = |answer: &Value| ["hits", "next", "understood"].map(|key| answer[key].clone());
     for (text, recorded) in &record {
-        let held = two_pages(&cluster, text, json!({"at": commits(recorded)})).await.expect(text);
-        assert_eq!(kept(&held), kept(recorded), "{text}");
-        assert_eq!(held["warnings"][0]["code"] == "earlier_reading", !REORDERED.contains(&&**text), "{text}");
+        let held = two_pages(&cluster, text, json!({"at": commits(recorded)})).await;
+        let newest = two_pages(&cluster, text, now.clone()).await;
+        assert_eq!(held.as_ref().map(kept), newest.as_ref().map(kept), "{text}");
+        assert_ne!(held.as_ref().map(kept), Some(kept(recorded)), "{text}");
+        if let Some((held, newest)) = held.zip(newest) {
+            assert_eq!(warnings(&held), [warnings(&newest), vec!["may_differ"]].concat(), "{text}");
+            let repeated = two_pages(&cluster, text, json!({"at": commits(&newest)})).await.unwrap();
+            assert_eq!((kept(&repeated), warnings(&repeated)), (kept(&newest), warnings(&newest)), "{text}");
+            if recorded["cursor"].is_string() {
+                let later = cluster.post("/v1/search", request(text, json!({"cursor": recorded["cursor"]})));
+                later.await.unwrap_err().assert(410, "view_expired", "before an upgrade");
+            }
+        }
         let opened = cluster.post("/v1/receipts/open", json!({"receipt": recorded["receipt"]})).await;
         assert_eq!(opened.unwrap()["hits"], recorded["hits"], "{text}");
-        let newest = two_pages(&cluster, text, now.clone()).await;
-        assert_ne!(newest.as_ref().map(kept), Some(kept(recorded)), "{text}");
+    }
+}
+
+/// `make.py`, beside the archive, says what is in it.
+#[tokio::test]
+async fn replicas_that_stopped_at_different_points_of_a_resplit_give_the_bits_of_a_new_cluster() {
+    const TEXTS: [&str; 6] = [
+        "immunity costs",
+        "\"qualified immunity\"",
+        "§ 10(a)",
+        "\"$1,000\"",
+        "18 U.S.C. § 1001",
+        "§ 1985 costs",
+    ];
+    let answers = async |cluster: &Cluster, pin: &Value| {
+        let mut answers = Vec::new();
+        for text in TEXTS {
+            let search =
+                json!({"text": text, "total": true, "limit": 100, "snippets": true, "timeout_ms": 60_000});
+            let search = with(search, pin.clone());
+            let answer =
+                eventually("it answers", async || cluster.post("/v1/search", search.clone()).await.ok())
+                    .await;
+            assert!(answer["total"].as_u64() > Some(1000), "{text}");
+            assert_eq!(warnings(&answer) == ["may_differ"], pin["at"].is_object(), "{text}");
+            answers.push([answer["hits"].clone(), answer["total"].clone()]);
+        }
+        answers
+    };
+    let (mut old, _turn) = unpack(&archive("stored_resplit/8d80439")).await;
+    let holds: Vec<Value> = record(&mut old);
+    let new = Cluster::start().await;
+    let mut expected = Vec::new();
+    for hold in &holds {
+        let session = new.write("keyword", hold["puts"].clone()).await["session"].take();
+        expected.push(answers(&new, &json!({"session": session})).await);
+    }
+    for stopped in ["shard-1", "shard-2"] {
+        old.start_stopped().await;
+        old.node(stopped).stop().await;
+        for (hold, expected) in holds.iter().zip(&expected) {
+            assert!(
+                answers(&old, &json!({"at": hold["at"]})).await == *expected,
+                "{} without {stopped}",
+                hold["at"]
+            );
+        }
     }
 }
 
@@ -155,6 +175,6 @@ async fn store_readings_of_0_4_0() {
     }
     cluster.local.stop().await;
     fs::write(root.join(RECORD), json!(record).to_string()).unwrap();
-    let file = fs::File::create_new(archive_of_readings()).unwrap();
+    let file = fs::File::create_new(archive("stored_readings/a666f93")).unwrap();
     zstd::stream::copy_encode(&pack(&cluster, &root).into_inner().unwrap()[..], file, 22).unwrap();
 }

@@ -1,7 +1,8 @@
-//! A stored cluster that is large enough for a codebook replays its holds bit for bit.
+//! A stored cluster that is large enough for a codebook keeps every revision of its holds.
 //!
 //! The release that made it recorded the answers. Its holds lie before, during and after a move of the dense rows
-//! from one codebook to the next, and documents were edited and sealed after them.
+//! from one codebook to the next, and documents were edited and sealed after them. All releases split its words alike,
+//! so only an approximate search under an earlier codebook may differ, by being exact.
 
 use std::{
     fs,
@@ -56,37 +57,31 @@ fn corrections_file(archive: &Path) -> PathBuf {
 }
 
 #[tokio::test]
-async fn holds_of_0_1_0_replay_bit_for_bit() {
-    replay_holds("2dc3b9e", 45).await;
+async fn holds_of_0_1_0_keep_their_filings() {
+    replay_holds("2dc3b9e", false).await;
 }
 
 #[tokio::test]
-async fn holds_of_0_2_0_replay_bit_for_bit() {
-    replay_holds("a9b040c", 12).await;
+async fn holds_of_0_2_0_keep_their_filings() {
+    replay_holds("a9b040c", false).await;
 }
 
 #[tokio::test]
-async fn holds_of_0_3_0_replay_bit_for_bit() {
-    replay_holds("34e5082", 0).await;
+async fn holds_of_0_3_0_keep_their_filings() {
+    replay_holds("34e5082", false).await;
 }
 
 #[tokio::test]
-async fn holds_of_0_4_0_replay_bit_for_bit() {
-    replay_holds("2a2edf8", 0).await;
+async fn holds_of_0_4_0_keep_their_filings() {
+    replay_holds("a666f93", false).await;
 }
 
 #[tokio::test]
-async fn holds_of_0_4_0_under_one_dense_rule_replay_bit_for_bit() {
-    replay_holds("5a15351", 0).await;
+async fn holds_of_0_5_0_keep_their_filings_and_their_dense_candidates() {
+    replay_holds("8d80439", true).await;
 }
 
-#[tokio::test]
-async fn holds_of_0_4_0_as_released_replay_bit_for_bit() {
-    replay_holds("a666f93", 0).await;
-}
-
-/// Later seals have made exactly `thinned` of its searches [nearer to exact](assert_nearer_to_exact).
-async fn replay_holds(release: &str, thinned: usize) {
+async fn replay_holds(release: &str, has_todays_codebooks: bool) {
     let archive = archives().join(format!("{release}.tar.zst"));
     let (mut cluster, _turn) = unpack(&archive).await;
     let mut record = recorded(&mut cluster);
@@ -96,95 +91,43 @@ async fn replay_holds(release: &str, thinned: usize) {
             serde_json::from_reader(zstd::Decoder::new(file).unwrap()).unwrap();
         corrections.into_iter().for_each(|(place, answer)| record[place].2 = answer);
     }
-    // The first time, the filings are being resplit. The second time they all have been, and this version has written the files.
-    let mut first_made_exact = None;
-    for is_second in [false, true] {
+    // The first time, the shards rebuild their keyword files. The second time, this version has written the files.
+    for _ in 0..2 {
         cluster.start_stopped().await;
-        let is_resplit =
-            async || (cluster.get("/v1/status").await.ok()?["documents_to_resplit"] == 0).then_some(());
-        if is_second {
-            eventually("every filing is resplit", is_resplit).await;
-        }
-        let mut made_exact = Vec::new();
         for (path, body, expected) in &record {
-            let mut answer = answer(&cluster, path, body).await;
+            let mut found = answer(&cluster, path, body).await;
+            if !has_todays_codebooks && body["vector"].is_array() && body["exact"] != true {
+                let exact = answer(&cluster, path, &with(body.clone(), json!({"exact": true}))).await;
+                assert_eq!(found, exact, "{body}");
+                assert_scores_alike(&found, expected, body);
+                continue;
+            }
             // The recorded counts lack the documents that `same_revision` left out.
             if body["same_revision"] == true {
                 assert!(
-                    counts(&answer).into_iter().zip(counts(expected)).all(|(new, old)| new >= old),
+                    counts(&found).into_iter().zip(counts(expected)).all(|(new, old)| new >= old),
                     "{body}"
                 );
-                answer["left_out"] = expected["left_out"].clone();
+                found["left_out"] = expected["left_out"].clone();
             }
-            if thinned > 0 && answer != *expected && body["vector"].is_array() && body["exact"] != true {
-                assert_nearer_to_exact(&cluster, body, &answer, expected).await;
-                made_exact.push(answer);
-                continue;
-            }
-            assert_eq!(answer, *expected, "{path} {body}");
+            assert_eq!(found, *expected, "{path} {body}");
         }
-        assert_eq!(made_exact.len(), thinned);
-        assert_eq!(*first_made_exact.get_or_insert(made_exact.clone()), made_exact);
         cluster.local.stop().await;
     }
 }
 
-/// Under a codebook from before 0.3.0, a partition lists missed neighbours once later seals have taken many of its candidates. The
-/// answer then lies between the recorded one and the exact one: it has all the hits that they share, and only hits of theirs.
-async fn assert_nearer_to_exact(cluster: &Cluster, body: &Value, found: &Value, recorded: &Value) {
-    let exact = answer(cluster, "/v1/search", &with(body.clone(), json!({"exact": true}))).await;
-    for stage in 0..3 {
-        let [found, recorded, exact] = [found, recorded, &exact].map(|it| counts(it)[stage]);
-        assert!((recorded.min(exact)..=recorded.max(exact)).contains(&found), "left out: {body}");
+/// A hit of both answers has the same revisions, fields and dense score. Without other stages, no rank scores worse.
+fn assert_scores_alike(exact: &Value, recorded: &Value, body: &Value) {
+    let [exact, recorded] = [exact, recorded].map(|it| it["hits"].as_array().unwrap());
+    for old in recorded {
+        let Some(new) = exact.iter().find(|new| new[0] == old[0]) else { continue };
+        assert_eq!([&new[3], &new[4]], [&old[3], &old[4]], "{body}");
+        let scores = [new, old].map(|hit| hit[2]["dense"].as_f64());
+        assert!(scores[0] == scores[1] || scores.contains(&None), "{body}");
     }
-    let [found, recorded, exact] = [found, recorded, &exact].map(|it| it["hits"].as_array().unwrap());
-    assert!(
-        found.len() == recorded.len() && found.is_sorted_by(|a, b| a[1].as_f64() >= b[1].as_f64()),
-        "{body}"
-    );
-    assert!(found.iter().all(|hit| recorded.contains(hit) || exact.contains(hit)), "{body}");
-    assert!(recorded.iter().all(|hit| found.contains(hit) || !exact.contains(hit)), "{body}");
-}
-
-/// The console and `tidemark search` ask for the legal ranking, also when they repeat a search that was cited without it.
-#[tokio::test]
-async fn a_hold_from_before_the_legal_ranking_keeps_the_order_of_the_stages() {
-    let (mut cluster, _turn) = unpack(&archives().join("2a2edf8.tar.zst")).await;
-    let at = recorded(&mut cluster)[0].1["at"].take();
-    cluster.start_stopped().await;
-    let search = async |extra| {
-        let search = json!({"text": "the immunity", "timeout_ms": 60_000});
-        cluster.post("/v1/search", with(search, extra)).await.unwrap()
-    };
-    let held = search(json!({"at": at, "ranking": "legal"})).await;
-    assert_eq!(held["hits"], search(json!({"at": at})).await["hits"]);
-    assert_eq!(held["warnings"][0]["code"], "earlier_ranking");
-
-    let session = cluster.write("keyword", json!([])).await["session"].take();
-    let new = search(json!({"session": session, "ranking": "legal"})).await;
-    assert_eq!((new.get("warnings"), &new["hits"][0]["score"]), (None, &json!(1.0)));
-    cluster.kill_all().await;
-}
-
-#[tokio::test]
-async fn a_hold_keeps_the_snippets_of_the_release_that_placed_it() {
-    for (release, marks_common_words) in [("2dc3b9e", true), ("a9b040c", false)] {
-        let (mut cluster, _turn) = unpack(&archives().join(format!("{release}.tar.zst"))).await;
-        let at = recorded(&mut cluster)[0].1["at"].take();
-        cluster.start_stopped().await;
-        for (at, expected) in [(at, marks_common_words), (Value::Null, false)] {
-            let search = json!({"text": "the immunity", "snippets": true, "at": at, "timeout_ms": 60_000});
-            let snippet = cluster.post("/v1/search", search).await.unwrap()["hits"][0]["snippet"].take();
-            let highlights: Vec<[usize; 2]> = serde_json::from_value(snippet["highlights"].clone()).unwrap();
-            let text = snippet["text"].as_str().unwrap();
-            assert!(text.contains("the"), "{text}");
-            assert_eq!(
-                highlights.iter().any(|&[from, to]| &text[from..to] == "the"),
-                expected,
-                "{release} {at}"
-            );
-        }
-        cluster.kill_all().await;
+    if body["text"].is_null() && body["tokens"].is_null() {
+        let is_no_worse = |(new, old): (&Value, &Value)| new[1].as_f64() >= old[1].as_f64();
+        assert!(exact.len() >= recorded.len() && exact.iter().zip(recorded).all(is_no_worse), "{body}");
     }
 }
 

@@ -21,6 +21,7 @@ mod lag;
 mod last_copies;
 mod lost_batches;
 mod lost_recoveries;
+mod migration;
 mod old_disks;
 mod one_log;
 mod paused_gateway;

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     dense::{
-        DenseCollector, DenseSearch, DenseSegment, Hopeful, Standing,
+        DenseCollector, DenseSearch, DenseSegment, Hopeful,
         finder::Sink,
         scan::{ALL_SCORES, MANY_INELIGIBLE, SETTLE_ROWS, Sketches},
         scorer::Scorer,
@@ -351,7 +351,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let is_offered = is_sound && self.scores.contains(&score) && score >= self.collector.threshold();
         let is_surely_eligible = is_offered && self.collector.offer(segment, Scored { row, score });
         *met = Met::Passed { score, first, best: mark };
-        if !is_surely_eligible && self.collector.standing(segment, row) == Standing::Ineligible {
+        if !is_surely_eligible && !self.collector.counts(segment, row) {
             self.outcomes.1 += 1;
         } else {
             self.outcomes.0 += 1;

@@ -1,0 +1,42 @@
+//! Makes a stopped store's keyword files look like an earlier version's. The simulation's tests use this too.
+
+use tidemark_env::{Disk, MemoryDisk};
+use tidemark_segment::{SectionWriter, Sections};
+
+const FOLDER: &str = "store/keyword";
+/// The sections of the texts and fields. Those of the store begin with `s.`, and all others follow from the texts.
+const STORED: [&str; 4] = ["k.texts", "k.t.ends", "k.fields", "k.f.ends"];
+
+/// Leaves each segment nothing that a search could use, so whatever is found afterwards has been rebuilt.
+pub fn age_keyword_files(disk: &MemoryDisk) {
+    for name in disk.list(FOLDER).unwrap() {
+        let path = format!("{FOLDER}/{name}");
+        let file = disk.read(&path).unwrap();
+        match &*name {
+            "manifest" => disk.replace(&path, &aged_manifest(&file)).unwrap(),
+            _ if name.ends_with(".segment") => disk.replace(&path, &aged_segment(&file)).unwrap(),
+            _ => {}
+        }
+    }
+}
+
+/// It ends with the number of its rules for words, and then its checksum.
+fn aged_manifest(file: &[u8]) -> Vec<u8> {
+    let body = [&file[..file.len() - 5], &[6]].concat();
+    [&body[..], &crc32fast::hash(&body).to_le_bytes()].concat()
+}
+
+fn aged_segment(file: &[u8]) -> Vec<u8> {
+    let (body, footer) = file.split_last_chunk::<16>().unwrap();
+    let table = body.rchunks(24).take(footer[0].into()).rev();
+    let names =
+        table.map(|entry| &*str::from_utf8(&entry[..8]).unwrap().trim_end_matches('\0').to_owned().leak());
+    let (sections, mut aged) = (Sections::open(file.to_vec().into()).unwrap(), Vec::new());
+    let mut out = SectionWriter::with_block_checksums(&mut aged);
+    for name in names.filter(|name| name.starts_with("s.") || STORED.contains(name)) {
+        out.section(name, &sections.get(name).unwrap()).unwrap();
+    }
+    out.section("k.rules", &[6]).unwrap();
+    out.finish().unwrap();
+    aged
+}
