@@ -6,12 +6,12 @@
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::View;
+use tidemark_core::{Level, View};
 
 /// The first byte of a cursor.
 const VERSION: u8 = 1;
 /// That of a search's. Its list follows from the rules for words and ranks, so it can't be taken up under other rules.
-const SEARCH_VERSION: u8 = 7;
+const SEARCH_VERSION: u8 = Level::NEWEST.number();
 const CHECKSUM_BYTES: usize = 12;
 
 /// A place in a search's ranking, and the view that produces that ranking again.
@@ -49,15 +49,15 @@ impl Cursors {
             (*checksum == self.checksum(body)).then(|| postcard::from_bytes::<(u8, T)>(body).ok())?
         });
         match place {
-            Some((_, place)) => Ok(place),
-            None if bytes.len() > CHECKSUM_BYTES && (VERSION..self.version).contains(&bytes[0]) => {
+            Some((version, place)) if version == self.version => Ok(place),
+            _ if bytes.len() > CHECKSUM_BYTES && (VERSION..self.version).contains(&bytes[0]) => {
                 Err(ApiError::new(
                     ErrorCode::ViewExpired,
                     "`cursor` is from before an upgrade, so the page could skip or repeat hits. Begin the list again, \
                  with `at` for the same commits",
                 ))
             }
-            None => Err(ApiError::invalid(
+            _ => Err(ApiError::invalid(
                 "`cursor` is damaged or belongs to another query; send it unchanged, with the query, \
                  `ranking` and `candidates` of the first page",
             )),

@@ -126,7 +126,10 @@ async fn replicas_that_stopped_at_different_points_of_a_resplit_give_the_bits_of
     let new = Cluster::start().await;
     let mut expected = Vec::new();
     for hold in &holds {
-        let session = new.write("keyword", hold["puts"].clone()).await["session"].take();
+        let mut session = Value::Null;
+        for puts in hold["puts"].as_array().unwrap().chunks(5000) {
+            session = new.write("keyword", puts).await["session"].take();
+        }
         expected.push(answers(&new, &json!({"session": session})).await);
     }
     for stopped in ["shard-1", "shard-2"] {
