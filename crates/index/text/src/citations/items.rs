@@ -45,7 +45,7 @@ const PARTS: &[&str] = &[
     "subsec",
     "subsection",
 ];
-/// The standard endings of a law's citation. The words that an ending needs come last, and `?` marks one that it may lack.
+/// The standard endings of a citation. The words that an ending needs come last, and `?` marks one that it may lack.
 const ENDINGS: &[&str] = &[
     "advisory? committee? note|notes|nt",
     "advisory comm note|notes",
@@ -53,7 +53,7 @@ const ENDINGS: &[&str] = &[
     "official? comment|comments|commentary|cmt|cmts",
     "note|notes of advisory committee",
     "as amended|added|codified|enacted",
-    "annot|annotation|annotations|app|appendix|ff|repealed",
+    "annot|annotation|annotations|app|appendix|ff|foll|repealed|syllabus|headnotes",
 ];
 /// The words of a case's later history, as in `, cert. denied, 500 U.S. 1`. Those of `aff'd` and `rev'd` end at the apostrophe.
 const HISTORY: &[&str] = &[
@@ -136,7 +136,11 @@ impl Item {
             && matches!(role(later), Some(Role::Citation(kind)) if kind != Kind::CaseName);
         self.pieces.end = if is_detail(pieces, at, kind) || joins_list {
             at + 1
-        } else if let Some(length) = ending_length(&pieces[at..]).filter(|_| kind == Kind::Law) {
+        } else if let Some(length) =
+            ending_length(&pieces[at..]).filter(|_| matches!(kind, Kind::Law | Kind::Report))
+        {
+            at + length
+        } else if let Some(length) = heading_length(&pieces[at - 1..]) {
             at + length
         } else if is_parallel || next.role == Role::LaterSection {
             self.citations.push(later);
@@ -167,6 +171,14 @@ fn ending_length(pieces: &[Piece<'_>]) -> Option<usize> {
         && pieces.get(end + 1).is_some_and(|year| is_year(year.word))
         && is_at(end + 2, "amendment|amendments|amend|amdt");
     Some(end + if is_dated { 3 } else { 0 })
+}
+
+/// The length of the parenthesis after the first piece, if that ends in `note`: `§ 1101 note (Effective Date)`.
+fn heading_length(pieces: &[Piece<'_>]) -> Option<usize> {
+    let [note, Piece { role: Role::Open, .. }, rest @ ..] = pieces else { return None };
+    let words = rest.iter().take_while(|piece| piece.is_loose()).count();
+    let is_heading = note.text.ends_with(" note") && rest.first().is_some_and(Piece::has_capital);
+    (is_heading && rest.get(words)?.role == Role::Close).then_some(words + 2)
 }
 
 /// Whether the piece at `at` is a further page, a footnote, a judge's initials or `et seq.`, after a citation of this kind.

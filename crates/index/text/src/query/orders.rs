@@ -3,8 +3,9 @@
 //! | Order | Example for `28 U.S.C. § 380` |
 //! | --- | --- |
 //! | The code first | `U.S.C., Tit. 28, § 380` |
-//! | The title first, in words | `Title 28 of the United States Code, § 380` |
+//! | The title first, in words | `Title 28 of the United States Code, § 380`, `Title 28, § 380, U.S.C.` |
 //! | The section first | `sections 47 and 380 of title 28` |
+//! | An appendix after its title, for `50 U.S.C. App. § 521` | `Title 50, App., § 521`, `§ 521 of title 50, Appendix` |
 //! | A note first, for `28 U.S.C. § 380 note` | `note following 28 U.S.C. § 380` |
 
 use super::{Demand, Slot, TermId};
@@ -46,15 +47,22 @@ pub(super) fn others(
     }
     let mut slot = |spellings: &[&str]| Slot::of(spellings.iter().map(|spelling| ids(spelling)).collect());
     let title_word = slot(TITLE);
-    let after = |start: &[&Slot]| start.iter().copied().chain([lead]).chain(section).cloned().collect();
+    let around = |before: &[&Slot], after: &[&Slot]| {
+        before.iter().copied().chain([lead]).chain(section).chain(after.iter().copied()).cloned().collect()
+    };
     let mut others = vec![
-        after(&[code, &title_word, title]),
-        after(&[&title_word, title, &slot(&["of the", "of"]), code]),
+        around(&[code, &title_word, title], &[]),
+        around(&[&title_word, title, &slot(&["of the", "of"]), code], &[]),
+        around(&[&title_word, title], &[&slot(&["", "of the"]), code]),
     ];
     if words[words.len() - 1].is_one_of(NOTES) {
         let (note, cited) = usual.split_last().expect("it has slots");
         others.push([&[note.clone(), slot(&["following", "preceding", "to"])], cited].concat());
-    } else if !spellings::is_appendix(name) {
+    } else if spellings::is_appendix(name) {
+        let appendix = slot(&["app", "appendix"]);
+        others.push(around(&[&title_word, title, &appendix], &[]));
+        others.push([section, &[slot(&["of"]), title_word, title.clone(), appendix]].concat());
+    } else {
         let mut first = section.to_vec();
         // The words that a range implies have no mark for a title.
         let Slot { spellings, demands, .. } = &mut first[0];

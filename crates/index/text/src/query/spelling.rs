@@ -563,8 +563,9 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
         at += variants.length;
     }
     let others = cited.filter(|cited| cited.start == 0).map_or_else(Vec::new, |cited| {
-        let ids =
-            |spelling: &str| spelling.split(' ').map(|word| builder.terms.variant_id(word, group)).collect();
+        let ids = |spelling: &str| {
+            spelling.split_whitespace().map(|word| builder.terms.variant_id(word, group)).collect()
+        };
         orders::others(words, &cited.citation, &builder.slots, ids)
     });
     builder.finish(others, place)

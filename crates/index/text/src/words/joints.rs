@@ -139,7 +139,8 @@ impl Joints {
         }
         let may_be_joined = was_awaited
             || bytes[word.start].is_ascii_digit()
-            || matches!(bytes[..word.start], [.., b'(' | b'['] | [.., b'(', b' ']);
+            || matches!(bytes[..word.start], [.., b'(' | b'['] | [.., b'(', b' '])
+            || text[..word.start].ends_with('（');
         match text.get(previous.end..word.start) {
             Some(gap) if may_be_joined => self.read(text, previous, gap, word, marks),
             _ => marks,
@@ -292,6 +293,7 @@ impl Joints {
                 "][" | "] [" | ")[" => follows_label && rest.starts_with(b"]"),
                 " [" => in_section && rest.starts_with(b"]"),
                 ")" => follows_label,
+                "（" | "）（" => text[word.end..].starts_with('）'),
                 _ => false,
             };
         };

@@ -13,7 +13,7 @@ use super::{
 };
 
 /// U+0096 and U+0097 are what Windows dashes become when they are decoded as Latin-1.
-pub(super) const DASHES: [char; 6] = ['-', '‐', '–', '—', '\u{96}', '\u{97}'];
+pub(super) const DASHES: [char; 9] = ['-', '‐', '‑', '‒', '−', '–', '—', '\u{96}', '\u{97}'];
 pub(super) const JOINING_WORDS: &[&str] = &["and/or", "and", "or", "&", "through", "to"];
 pub(super) const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
 /// Subsections nest no deeper.
