@@ -40,9 +40,13 @@ pub struct Status {
     /// Null unless writers may be delivering history again. Puts that a seal may have covered are then withheld.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub refilling_since: Option<Timestamp>,
-    /// How many filings are withheld until an admin says whether they are sealed. `/v1/doubts` lists them.
+    /// How many filings are withheld until an admin decides. `/v1/doubts` lists them.
     #[serde(default)]
     pub doubts: u64,
+    /// How many of those the upgrade from 0.4.0 or 0.5.0 withholds, for a veil or a finding of that release. Some may have been
+    /// shown before it. `/v1/doubts/settle` releases them.
+    #[serde(default)]
+    pub doubts_of_upgrade: u64,
     /// After an upgrade, the sum of the shards' `migration.rows_left`.
     pub documents_to_resplit: u64,
     /// A shard's migration is waiting, because its disk is nearly full.

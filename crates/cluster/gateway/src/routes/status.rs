@@ -63,6 +63,7 @@ pub(super) async fn look(
     let saved = PerIndex::from_fn(|index| saved(services, index, survey, sequencers[index].as_ref()));
     let status = Status {
         doubts: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts).sum(),
+        doubts_of_upgrade: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts_of_upgrade).sum(),
         documents_to_resplit: migrations.values().map(|it| it.rows_left).sum(),
         resplit_lacks_room: migrations.values().any(|it| it.lacking_bytes > 0),
         level: Level::NEWEST.number(),

@@ -93,6 +93,14 @@ fn describe(status: &Status) -> String {
         )
     }));
     parts.extend((status.doubts > 0).then(|| super::doubts::summary(status.doubts)));
+    parts.extend((status.doubts_of_upgrade > 0).then(|| {
+        format!(
+            "The upgrade withholds {} of them, which an earlier release had veiled or found public, and has destroyed none. Some \
+             may have been shown before. `tidemark seals settle ID --public` releases one. If that is refused, have it sent under \
+             a higher revision, or add `--whole` if all its texts may be shown.",
+            status.doubts_of_upgrade
+        )
+    }));
     parts.extend(status.awaiting_adoption.iter().map(|node| {
         format!("{node} last followed other voters. If those are lost for good, run `tidemark admin adopt`.")
     }));

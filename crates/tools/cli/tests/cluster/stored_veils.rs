@@ -182,6 +182,13 @@ async fn the_upgrade_shows_nothing_that_was_hidden_and_lists_what_it_withholds()
         let is_counted =
             async || (cluster.get("/v1/status").await.ok()?["doubts"] == listed.len()).then_some(());
         eventually("the status counts the withheld filings", is_counted).await;
+        let of_upgrade =
+            cluster.get("/v1/status").await.unwrap()["doubts_of_upgrade"].as_u64().unwrap() as usize;
+        let newly_listed = (&newly_withheld() & &listed).len();
+        assert!((newly_listed..=listed.len()).contains(&of_upgrade), "{of_upgrade} of {}", listed.len());
+        let said = outcome(Command::new(PROGRAM).args(["status", "--url", &cluster.url])).await;
+        let (Ok(said) | Err(said)) = said;
+        assert!(said.contains(&format!("The upgrade withholds {of_upgrade} of them")), "{said}");
         let filters =
             |rules: &Value| BTreeSet::from_iter(items(rules).iter().map(|it| it["filter"].to_string()));
         let rules = cluster.get("/v1/seal-rules").await.unwrap();
