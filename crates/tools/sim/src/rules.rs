@@ -196,7 +196,7 @@ impl Load {
     /// Releases the filings that have left their dockets. Nothing is tried again, so some calls land late.
     async fn release(&self) -> Result<(), Failure> {
         while self.callers.pause(1500).await {
-            self.settle(&self.callers.any_client(), false).await.ok();
+            self.settle(self.callers.any_client(), false).await.ok();
         }
         Ok(())
     }

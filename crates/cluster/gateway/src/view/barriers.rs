@@ -41,8 +41,6 @@ pub struct Seen {
     number: u64,
     pub started: Instant,
     pub newest: PerIndex<CommitStamp>,
-    /// The keyword index's source time, less what its writers' clocks may be ahead.
-    pub keyword_source_time: Option<Timestamp>,
     pub leaders: PerIndex<Option<Address>>,
     pub terms: ReadTerms,
     /// See [`Passed::whole_by_clock`].
@@ -143,12 +141,10 @@ impl Barriers {
         }
         let newest = memory.history.newest();
         let ceiling = ceiling.merge(newest.map(|stamp| stamp.commit));
-        let lead_ms = allowances.keyword.lead_ms(stamps.keyword.commit);
         let seen = Arc::new(Seen {
             number,
             started,
             newest,
-            keyword_source_time: stamps.keyword.source_time.map(|time| time.minus_millis(lead_ms)),
             terms: passed.terms.clone(),
             whole_by_clock,
             leaders: passed.leaders.clone(),

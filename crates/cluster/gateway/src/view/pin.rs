@@ -109,11 +109,6 @@ impl<'a> Pin<'a> {
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
     }
 
-    /// The pin's commits, or the later ones that every partition can serve.
-    pub(super) fn newest_readable(&self) -> Commits {
-        self.at.merge(self.seat.wave.survey.watermark)
-    }
-
     /// No request can read a keyword commit before this one, as far as the pin's barrier has shown.
     pub async fn first_readable(&self) -> Result<Commit, ApiError> {
         let Some(seen) = self.passed.get() else { return Ok(Commit::ZERO) };

@@ -10,8 +10,6 @@ use crate::{
     harness::*,
 };
 
-pub const FOREVER: u64 = (1 << 53) - 1;
-
 pub fn in_docket(rank: usize, revision: u64, docket: &str) -> Filing {
     Filing { revision, text: "immunity".into(), fields: json!({"docket": docket}), ..Filing::ranked(rank) }
 }
