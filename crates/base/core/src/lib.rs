@@ -3,6 +3,7 @@
 mod allowance;
 mod commit;
 mod digest;
+mod directive;
 mod document;
 mod doubt;
 mod filing_fact;
@@ -34,6 +35,7 @@ mod waiver;
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
 pub use digest::{Digest, short_hash};
+pub use directive::DirectiveKind;
 pub use document::{DocKey, Revision, SLOTS, SlotRange};
 pub use doubt::{Cause, Doubt, OrderRef, Sealing, Settled};
 pub use filing_fact::FilingFact;

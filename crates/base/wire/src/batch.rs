@@ -26,7 +26,7 @@ use zerocopy::{
 
 /// What every batch starts with.
 pub const MAGIC: [u8; 4] = *b"TMBA";
-const VERSION: u32 = 3;
+const VERSION: u32 = tidemark_core::Level::NEWEST.formats().batch as u32;
 /// Its puts have no stamps. Each replaced any earlier put of its revision.
 const UNSTAMPED_VERSION: u32 = 1;
 /// Its puts have no stamps either, and replaced no put of their revision.

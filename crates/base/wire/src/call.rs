@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{Address, Commit, Index};
 use tidemark_requests::ReadError;
 
-pub const PROTOCOL_VERSION: u32 = 11;
+pub const PROTOCOL_VERSION: u32 = tidemark_core::Level::NEWEST.formats().protocol as u32;
 
 /// Which of the connections to a peer carries a call, so that bulk data never delays small calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

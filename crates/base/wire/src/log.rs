@@ -452,22 +452,13 @@ pub struct SequencerStatus {
     pub followers: Vec<(String, Commit)>,
 }
 
-/// The last commit that a release, or one before it, made. It is 0 if none did.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LastCommits {
-    /// Of version 0.3.0.
-    pub third: Commit,
-    /// Of version 0.4.0.
-    pub fourth: Commit,
-}
-
-/// Asks an index's leader which commits earlier releases made.
+/// Asks an index's leader for the last commit that was made at an earlier level. It is 0 if none was.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLastEarlierCommit;
 
 impl Call for GetLastEarlierCommit {
     const METHOD: u16 = 315;
-    type Reply = LastCommits;
+    type Reply = Commit;
 }
 
 /// Asks an index's leader for its holds.

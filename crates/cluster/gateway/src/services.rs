@@ -75,7 +75,7 @@ async fn fetch_keys(ring: Arc<Ring>) {
     }
 }
 
-/// The same holds for the last commits of earlier releases.
+/// The same holds for the last commit of an earlier level.
 async fn fetch_last_commits(views: Arc<Views>, log: LogClient) {
     while views.last_earlier_commit.get().is_none() {
         match log.last_earlier_commit(Instant::now() + KEY_FETCH_TIME).await {

@@ -19,14 +19,16 @@ use std::{
 };
 
 use tidemark_consensus::{FormatError, Group, GroupId, StateMachine};
-use tidemark_core::{Allowances, Commit, CommitStamp, Index, Partition, PutVersion, ReadTerms, Timestamp};
+use tidemark_core::{
+    Allowances, Commit, CommitStamp, Index, Level, Partition, PutVersion, ReadTerms, Timestamp,
+};
 use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Decision, Hold, Kept, LastCommits, Leads, Look, Order, Owner, PutCheck, PutMark, Records,
-        SequencerStatus, Submit, Write,
+        Action, Decision, Hold, Kept, Leads, Look, Order, Owner, PutCheck, PutMark, Records, SequencerStatus,
+        Submit, Write,
     },
     recovery::Recoveries,
     seals::{ChangedOrders, GetOrders},
@@ -62,7 +64,7 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
-    const FORMAT: u8 = 10;
+    const FORMAT: u8 = Level::NEWEST.formats().sequencer;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
         match format {
@@ -243,7 +245,7 @@ impl Sequencer {
         Ok(self.group.read(|state| state.holds(owner.as_ref())))
     }
 
-    pub async fn last_earlier_commit(&self) -> Result<LastCommits, Refusal> {
+    pub async fn last_earlier_commit(&self) -> Result<Commit, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(State::last_earlier_commit))

@@ -203,7 +203,7 @@ impl StateMachine for MapState {
     type Output = bool;
 
     /// Format 3 added a command, format 4 the settings' token bits and the splits, and format 5 [`History::left_out`].
-    const FORMAT: u8 = 5;
+    const FORMAT: u8 = tidemark_core::Level::NEWEST.formats().roster;
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Command, FormatError> {
         match format {

@@ -3,7 +3,7 @@
 //! [`recovery`] opens the store, or refills it from a peer. While it is open, [`follow`] feeds it commits,
 //! [`upkeep`] saves and compacts it, [`training`] keeps the codebook fit, and [`serve`] answers gateways.
 //! [`peers`] holds what a replica keeps for the others of its partition, and [`erasure`] rids its files of sealed content.
-//! [`resplit`] brings old filings under the newest rules for words, and [`room`] says what a filling disk must refuse.
+//! [`room`] says what a filling disk must refuse.
 
 mod erasure;
 mod follow;
@@ -12,7 +12,7 @@ mod parking;
 mod peers;
 mod recovery;
 mod replica;
-mod resplit;
+
 mod rewriting;
 mod room;
 mod serve;

@@ -18,7 +18,7 @@ use zstd::{
     zstd_safe::{DCtx, DDict},
 };
 
-const VERSION: u8 = 7;
+const VERSION: u8 = tidemark_core::Level::NEWEST.formats().text;
 /// In these versions, the number also precedes the frame, and is stored with it. No zstd frame begins with any of them.
 const LABELLED: RangeInclusive<u8> = 2..=6;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, Commits, DocKey, PerIndex, PutVersion, View, record::Delete, stored::or_default,
+    Commit, Commits, DirectiveKind, DocKey, PerIndex, PutVersion, View, record::Delete, stored::or_default,
 };
 
 /// Looks for the rows that these commits' deletes have sealed, and that an index or a hold still keeps.
@@ -60,17 +60,13 @@ pub struct Removals {
 }
 
 impl Removals {
-    /// Every directive begins with its version less one.
-    const LEAD: u32 = 4;
-
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&(Self::LEAD, self)).expect("writing to memory cannot fail").into()
+        DirectiveKind::Removals.encode(self)
     }
 
     /// Nothing, if it is any other directive.
     pub fn decode(directive: &[u8]) -> Option<Self> {
-        let (Self::LEAD, rest) = postcard::take_from_bytes(directive).ok()? else { return None };
-        postcard::from_bytes(rest).ok()
+        DirectiveKind::Removals.decode(directive)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DocKey, Index, PerIndex, Timestamp, View, Waiver};
+use tidemark_core::{DirectiveKind, DocKey, Index, PerIndex, Timestamp, View, Waiver};
 
 /// Asks, as a part of another request, for the oldest documents that each index lacks and no waiver covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,17 +51,13 @@ pub struct WaiverNotice {
 }
 
 impl WaiverNotice {
-    /// Every directive begins with its version less one.
-    const LEAD: u32 = 2;
-
     pub fn encode(self) -> Bytes {
-        postcard::to_stdvec(&(Self::LEAD, self)).expect("writing to memory cannot fail").into()
+        DirectiveKind::Waiver.encode(&self)
     }
 
     /// Nothing, if it is any other directive.
     pub fn decode(directive: &[u8]) -> Option<Self> {
-        let (lead, notice): (u32, Self) = postcard::from_bytes(directive).ok()?;
-        (lead == Self::LEAD).then_some(notice)
+        DirectiveKind::Waiver.decode(directive)
     }
 }
 

@@ -27,7 +27,7 @@ use crate::{
 /// Version 6 adds those of an erasure's removals, of versions in columns and of writers' commits. Its keyword rows need
 /// not be in order of length. Version 7 adds those of keyword rows' drafts. In version 8, a vector row's drafts
 /// may include those of lower revisions. Version 9 has no drafts, and its doubts have more causes.
-const VERSION: u32 = 9;
+const VERSION: u32 = tidemark_core::Level::NEWEST.formats().segment as u32;
 const MAGIC: [u8; 4] = *b"TMSG";
 const ALIGNMENT: usize = 64;
 

@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use tidemark_core::Commit;
-use tidemark_requests::Removals;
+
 use tidemark_segment::Damaged;
 use tidemark_vector::{Assignment, Codebooks, Effect, Generation, Moved};
 
-use crate::{FirstArrivals, retention::Retention};
+use crate::retention::Retention;
 
 /// Empty in the keyword and token indexes.
 #[derive(Clone, Default)]
@@ -31,8 +31,7 @@ impl Assignments {
     pub fn follow(&mut self, commit: Commit, directives: &[Bytes], dims: usize) -> Vec<Moved> {
         let mut assignment = self.at(commit);
         let mut moves = Vec::new();
-        let is_for_rows = |it: &[u8]| Removals::decode(it).is_some() || FirstArrivals::decode(it).is_some();
-        for directive in directives.iter().filter(|it| !is_for_rows(it)) {
+        for directive in directives {
             match assignment.apply(directive, &self.codebooks, dims) {
                 Effect::Ignored => {}
                 Effect::Installed(codebook) => drop(self.codebooks.insert(codebook.generation(), codebook)),

@@ -23,7 +23,7 @@ use crate::GroupId;
 
 /// Of segments and snapshots, including the commands and states inside them. An older program refuses
 /// a higher number, whereas it would take contents that it cannot read for damage, and set them aside.
-pub(crate) const FORMAT_VERSION: u32 = 10;
+pub(crate) const FORMAT_VERSION: u32 = tidemark_core::Level::NEWEST.formats().raft as u32;
 
 pub(crate) struct Storage {
     pub log: Log,

@@ -62,7 +62,7 @@ pub struct Views {
     pub barriers: Arc<Barriers>,
     pub early_holds: EarlyHolds,
     /// The last keyword commit that a release before 0.4.0 made.
-    pub last_earlier_commit: OnceLock<tidemark_wire::log::LastCommits>,
+    pub last_earlier_commit: OnceLock<Commit>,
     log: LogClient,
     content: ContentRoom,
     open_requests: Semaphore,

@@ -9,7 +9,7 @@ use tidemark_core::{
 };
 
 /// The records of format 2 may have veils, and those of format 3 facts and drafts.
-pub(super) const VERSION: u32 = 3;
+pub(super) const VERSION: u32 = tidemark_core::Level::NEWEST.formats().log_archive as u32;
 const SUFFIX: &str = ".records";
 
 /// Where a batch lies in this node's files.

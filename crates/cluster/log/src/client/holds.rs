@@ -7,10 +7,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future;
-use tidemark_core::{Commits, Index};
+use tidemark_core::{Commit, Commits, Index};
 use tidemark_wire::{
     Refusal,
-    log::{Action, GetHolds, GetLastEarlierCommit, Hold, LastCommits, Owner, Rejection},
+    log::{Action, GetHolds, GetLastEarlierCommit, Hold, Owner, Rejection},
 };
 use tokio::time::{Instant, sleep};
 
@@ -86,7 +86,7 @@ impl LogClient {
     }
 
     /// The last keyword commits that earlier releases made, and that their holds may keep. They never change.
-    pub async fn last_earlier_commit(&self, deadline: Instant) -> Result<LastCommits, Refusal> {
+    pub async fn last_earlier_commit(&self, deadline: Instant) -> Result<Commit, Refusal> {
         self.ask_leader(Index::Keyword, &GetLastEarlierCommit, deadline).await.reply
     }
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 use tidemark_consensus::{Draft, Group, GroupId, Position, Voter, VoterClocks};
-use tidemark_core::{Commit, Index, PutStamp, Timestamp};
+use tidemark_core::{Commit, Index, Level, PutStamp, Timestamp};
 use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
     Refusal,
@@ -32,7 +32,7 @@ use super::{
     holdback::Holdback,
     resumption,
     slack::Slack,
-    state::{Outcome, Readings, Rules, State, Tick, sole_order},
+    state::{Outcome, Readings, State, Tick, sole_order},
     winners::Winners,
 };
 use crate::LogClient;
@@ -182,7 +182,7 @@ impl Driver {
             // has given up on may yet commit.
             last_stamped = time.max(newest.time.max(last_stamped).plus_millis(1));
             let tick = Tick {
-                rules: Rules::Format7,
+                level: Level::NEWEST,
                 index: self.index,
                 time: last_stamped,
                 since,

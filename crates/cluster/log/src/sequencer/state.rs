@@ -20,8 +20,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Fence, Index, Lifts, Numbering, Partition, PerIndex, RankingHistory,
-    ReadTerms, Timestamp, WholeThrough,
+    Allowances, Commit, CommitStamp, Fence, Index, Level, Lifts, Numbering, Partition, PerIndex,
+    RankingHistory, ReadTerms, Timestamp, WholeThrough,
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
     stored::or_default,
 };
@@ -30,8 +30,7 @@ use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Awaited, Hold, Kept, LastCommits, Leads, Order, Owner, Records, Rejection, SequencerStatus,
-        StandIn, Write,
+        Action, Awaited, Hold, Kept, Leads, Order, Owner, Records, Rejection, SequencerStatus, StandIn, Write,
     },
     recovery::{Lack, Recoveries},
 };
@@ -73,23 +72,12 @@ const LEAST_RECOVERY_STEP: u64 = 1 << 41;
 /// Numbers must stay below 2^53, so restarts take no more steps after about 32,000.
 const MOST_STEPPED: u64 = 1 << 50;
 
-/// The rules that a tick was proposed under. Replaying it must make the same record, so a change to what ticks do
-/// leaves those of older formats as they were.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Rules {
-    Format1,
-    Format2,
-    Format3,
-    Format4,
-    Format5,
-    Format6,
-    Format7,
-}
-
 /// What the leader proposes. Each tick but an interruption or a skip makes exactly one commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tick {
-    pub rules: Rules,
+    /// The level that it was proposed at. Replaying it must make the same record, so a change to what ticks do leaves
+    /// those of earlier levels as they were.
+    pub level: Level,
     pub index: Index,
     pub time: Timestamp,
     /// The leader's last commit, and the milliseconds that its monotonic clock has counted since. They are
@@ -154,10 +142,10 @@ pub struct State {
 impl State {
     pub fn tick(&mut self, mut tick: Tick) -> Ticked {
         let previous = self.newest;
-        if tick.rules >= Rules::Format6 && previous.commit == self.last_fourth_commit {
+        if tick.level >= Level::L6 && previous.commit == self.last_fourth_commit {
             self.upgrade_refill(tick.time.max(previous.time));
         }
-        if tick.rules >= Rules::Format7 && previous.commit == self.last_earlier_commit {
+        if tick.level >= Level::L7 && previous.commit == self.last_earlier_commit {
             // The next commit's own edition is the last one's hash.
             self.seal_orders.upgrade((!previous.hash).max(1));
         }
@@ -187,8 +175,8 @@ impl State {
         }
         let since = tick.since.filter(|(last, _)| *last == previous.commit);
         let passed_ms = since.map_or(0, |(_, ms)| ms);
-        let readable_from = self.readable_from(tick.rules);
-        let writes = match tick.rules < Rules::Format6 {
+        let readable_from = self.readable_from(tick.level);
+        let writes = match tick.level < Level::L6 {
             true => previous.source_time.map_or(previous.time, |source| source.min(previous.time)),
             false => self.provenance.loss.writes_whole_at(&previous, &self.clocks.allowances),
         };
@@ -203,19 +191,19 @@ impl State {
                 ..CommitStamp::default()
             },
             previous_hash: previous.hash,
-            is_of_earlier_release: tick.rules < Rules::Format6,
+            is_of_earlier_release: tick.level < Level::L6,
             ..Record::default()
         };
         let commit = record.stamp.commit;
-        if tick.rules >= Rules::Format4 {
-            self.seal_orders.date_earlier_sweeps(self.moment(tick.rules, &record));
+        if tick.level >= Level::L4 {
+            self.seal_orders.date_earlier_sweeps(self.moment(tick.level, &record));
         } else {
             self.last_third_commit = commit;
         }
-        if tick.rules < Rules::Format7 {
+        if tick.level < Level::L7 {
             self.last_earlier_commit = commit;
         }
-        if tick.rules < Rules::Format5 {
+        if tick.level < Level::L5 {
             self.ranking.last_without_formula = commit;
         }
         if record.is_of_earlier_release {
@@ -237,12 +225,12 @@ impl State {
             let key = (order.expires, order.id);
             if is_current(order, commit) && !self.has_decided(order) && fresh.insert(key) {
                 results
-                    .push((key, self.carry_out(tick.rules, tick.index, &order.action, &leads, &mut record)));
+                    .push((key, self.carry_out(tick.level, tick.index, &order.action, &leads, &mut record)));
             }
         }
 
         let mut doubted_from = self.provenance.stand_ins().map(|(_, time)| time).min();
-        if tick.rules >= Rules::Format6
+        if tick.level >= Level::L6
             && let Some(through) = &mut self.provenance.loss.writes_through
         {
             *through = self.clocks.all_vouched(&self.writers).fold(*through, Timestamp::min);
@@ -250,12 +238,12 @@ impl State {
         }
         record.stamp.source_time = self.writers.values().copied().chain(doubted_from).min();
         self.clocks.note_commit(&record.stamp, &self.writers, doubted_from);
-        if let Some(claimed) = record.stamp.source_time.filter(|_| tick.rules < Rules::Format6) {
+        if let Some(claimed) = record.stamp.source_time.filter(|_| tick.level < Level::L6) {
             let source_time = claimed.minus_millis(self.clocks.allowances.lead_ms(commit));
             self.provenance.door.note_source_time(source_time, &record.stamp);
         }
         record.floor = self.retention.advance(previous.commit, &record.stamp, tick.retention_ms);
-        record.held = self.holds.advance(tick.rules, tick.index, record.stamp.elapsed_ms);
+        record.held = self.holds.advance(tick.level, tick.index, record.stamp.elapsed_ms);
         if resumed.is_some() {
             self.provenance.door.close(record.stamp.time);
         }
@@ -279,17 +267,17 @@ impl State {
     /// Makes the numbers that clients see jump at `first`. The random id of the tick's order gives the jump's length. In
     /// the logs of releases that took no steps, that id is 0.
     fn take_random_step(&mut self, tick: &Tick, first: Commit, least: u64) {
-        self.take_step(tick.rules, tick.index, first, least + tick.orders[0].id as u64 % RANDOM_STEP);
+        self.take_step(tick.level, tick.index, first, least + tick.orders[0].id as u64 % RANDOM_STEP);
     }
 
     /// The steps and unused numbers after this commit are remembered, however many they are.
-    fn readable_from(&self, rules: Rules) -> Commit {
-        if rules < Rules::Format6 { Commit::NEVER } else { self.retention.floor() }
+    fn readable_from(&self, level: Level) -> Commit {
+        if level < Level::L6 { Commit::NEVER } else { self.retention.floor() }
     }
 
-    fn take_step(&mut self, rules: Rules, index: Index, first: Commit, step: u64) {
+    fn take_step(&mut self, level: Level, index: Index, first: Commit, step: u64) {
         // A replica that has yet to apply some commits may need a lift of their stamps.
-        let oldest = self.history.trimmed().min(self.readable_from(rules));
+        let oldest = self.history.trimmed().min(self.readable_from(level));
         let is_needed = |commits: Range<Commit>| {
             commits.end > oldest || self.holds.announced.range(commits).next().is_some()
         };
@@ -320,18 +308,18 @@ impl State {
 
     fn carry_out(
         &mut self,
-        rules: Rules,
+        level: Level,
         index: Index,
         action: &Action,
         leads: &BTreeMap<String, u64>,
         record: &mut Record,
     ) -> Result<(), Rejection> {
         match action {
-            Action::Write(write) => self.write(rules, write, leads, record),
+            Action::Write(write) => self.write(level, write, leads, record),
             Action::RemoveWriter(name) => {
                 self.clocks.remove_writer(name);
                 let is_found = StandIn::named(name)
-                    .is_some_and(|it| self.end_stand_in(rules, &it, index, &record.stamp))
+                    .is_some_and(|it| self.end_stand_in(level, &it, index, &record.stamp))
                     || self.writers.remove(name).is_some();
                 if is_found { Ok(()) } else { Err(Rejection::NotFound) }
             }
@@ -341,7 +329,7 @@ impl State {
                 }
                 self.provenance.ancestors.extend(&restore.ancestors);
                 self.provenance.restoring.insert(restore.backup.clone());
-                self.note_backup(rules, restore.complete_through, restore.awaited.clone(), record.stamp.time);
+                self.note_backup(level, restore.complete_through, restore.awaited.clone(), record.stamp.time);
                 Ok(())
             }
             Action::Waive(waiver) => {
@@ -349,7 +337,7 @@ impl State {
                 Ok(())
             }
             Action::MarkRestored { through, awaited } => {
-                self.note_backup(rules, *through, awaited.clone(), record.stamp.time);
+                self.note_backup(level, *through, awaited.clone(), record.stamp.time);
                 Ok(())
             }
             Action::PlaceHold { id, label, at, ttl_ms, owner } => {
@@ -372,7 +360,7 @@ impl State {
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
             Action::ChangeRules(change) => {
-                self.change_orders(rules, record, Some(Kinship::Stranger), |book, now| {
+                self.change_orders(level, record, Some(Kinship::Stranger), |book, now| {
                     book.replay(change, now)
                 })
             }
@@ -383,7 +371,7 @@ impl State {
                     }
                     _ => None,
                 };
-                self.change_orders(rules, record, imported, |book, now| book.change(change, now))?;
+                self.change_orders(level, record, imported, |book, now| book.change(change, now))?;
                 record.deletes.extend(change.deletes());
                 Ok(())
             }
@@ -422,7 +410,7 @@ impl State {
                     // serves all the partitions, and passes the stamps of the replicas that are still away.
                     let unused = record.stamp.commit.next();
                     self.recoveries.skip(unused, record.stamp.time);
-                    self.take_step(rules, index, unused.next(), least + LEAST_RECOVERY_STEP);
+                    self.take_step(level, index, unused.next(), least + LEAST_RECOVERY_STEP);
                 }
                 Ok(())
             }
@@ -452,7 +440,7 @@ impl State {
             }
             Action::Open(through) => {
                 self.provenance.door.open(*through, &record.stamp);
-                self.provenance.loss.open(*through, rules < Rules::Format6);
+                self.provenance.loss.open(*through, level < Level::L6);
                 Ok(())
             }
             Action::ConfirmRules(_) => Ok(()),
@@ -481,27 +469,27 @@ impl State {
 
     fn write(
         &mut self,
-        rules: Rules,
+        level: Level,
         write: &Write,
         leads: &BTreeMap<String, u64>,
         record: &mut Record,
     ) -> Result<(), Rejection> {
-        self.check_screening(rules, write)?;
+        self.check_screening(level, write)?;
         let names = write.watermarks.iter().map(|(name, _)| name);
         let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
-        let stand_ins = if rules < Rules::Format6 { self.provenance.stand_ins().count() } else { 0 };
+        let stand_ins = if level < Level::L6 { self.provenance.stand_ins().count() } else { 0 };
         if self.writers.len() + stand_ins + newcomers.len() > MAX_WRITERS {
             return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
         }
         for (name, time) in &write.watermarks {
             let lead_ms = leads.get(name).copied();
-            self.clocks.note_watermark(rules, name, *time, lead_ms, record.stamp.time);
+            self.clocks.note_watermark(level, name, *time, lead_ms, record.stamp.time);
             let watermark = self.writers.entry(name.clone()).or_insert(*time);
-            *watermark = if rules == Rules::Format1 { (*watermark).max(*time) } else { *time };
-            if rules < Rules::Format4 && StandIn::named(name).is_some() {
+            *watermark = if level == Level::L1 { (*watermark).max(*time) } else { *time };
+            if level < Level::L4 && StandIn::named(name).is_some() {
                 self.provenance.take_stand_ins(&mut self.writers);
             }
-            self.provenance.note_watermark(rules, name, *time);
+            self.provenance.note_watermark(level, name, *time);
         }
         record.batches.extend(write.batch.clone());
         record.deletes.extend(&write.deletes);
@@ -559,8 +547,8 @@ impl State {
         self.holds.list(owner)
     }
 
-    pub fn last_earlier_commit(&self) -> LastCommits {
-        LastCommits { third: self.last_earlier_commit, fourth: self.last_earlier_commit }
+    pub fn last_earlier_commit(&self) -> Commit {
+        self.last_earlier_commit
     }
 
     /// For a snapshot that a release before 0.5.0 wrote.

@@ -11,6 +11,7 @@ mod debts;
 
 mod handover;
 mod kept;
+mod migration;
 mod parcels;
 mod refill;
 
@@ -37,7 +38,6 @@ use crate::{
     parking,
     peers::parents::Parents,
     replica::{Ended, Replica},
-    resplit,
     rewriting::{self, Cleaned},
     shard::Shard,
     training, upkeep,
@@ -88,7 +88,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         let disk = shard.env.disk();
         let open = async {
             parking::fetch_back(shard).await?;
-            resplit::migrate(shard, config).await?;
+            migration::migrate(shard, config).await?;
             shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await
         };
         let opened = open.await.map_err(Ended::from);

@@ -19,7 +19,7 @@ use tidemark_store::FirstArrivals;
 
 const FOLDER: &str = "handover";
 /// The third and fourth differ only in having fewer kinds of [`Contents`].
-const VERSION: u32 = 5;
+const VERSION: u32 = tidemark_core::Level::NEWEST.formats().parcel as u32;
 /// It lacks [`Parcel::last_commit`], as does the first.
 const UNDATED_VERSION: u32 = 2;
 /// Its puts have no stamps.

@@ -22,7 +22,7 @@ pub const FOLDER: &str = "store";
 /// Of manifests and codebook files. Segments carry their own. Version 2 is laid out as 1 is, but may name files that
 /// a program which reads only version 1 would take for damaged. Version 3 adds the waivers' times, version 4 `cooled`,
 /// and version 5 `words`.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = Level::NEWEST.formats().manifest as u32;
 
 /// One checkpoint of one index. Replacing this file is what makes the checkpoint happen.
 #[derive(Clone, Serialize, Deserialize)]

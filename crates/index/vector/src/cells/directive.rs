@@ -8,6 +8,7 @@ use std::{fmt, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_core::DirectiveKind;
 
 use super::{Generation, Reach};
 
@@ -28,23 +29,14 @@ pub enum Directive {
     Settle { generation: Generation, shares: Range<u16>, least_fit: f32 },
 }
 
-/// Leads every directive with its format's version. Logs of 0.3.0 may have directives of version 2, which change nothing.
-#[derive(Serialize, Deserialize)]
-enum Versioned {
-    First(Directive),
-}
-
 impl Directive {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&Versioned::First(self.clone())).expect("a directive is plain data").into()
+        DirectiveKind::Codebook.encode(self)
     }
 
-    /// Nothing, if the bytes are malformed or of version 2 or 3, which are not for codebooks. The error is the version of a newer format.
+    /// Nothing, if the bytes are malformed or not for codebooks. The error is the number of a later program's kind.
     pub(super) fn decode(bytes: &[u8]) -> Result<Option<Self>, u32> {
-        if let Ok(variant @ 3..) = postcard::from_bytes::<u32>(bytes) {
-            return Err(variant.saturating_add(1));
-        }
-        Ok(postcard::from_bytes(bytes).ok().map(|Versioned::First(directive)| directive))
+        DirectiveKind::unknown(bytes).map_or_else(|| Ok(DirectiveKind::Codebook.decode(bytes)), Err)
     }
 }
 

@@ -172,7 +172,7 @@ fn directives_that_do_not_fit_are_ignored() {
 fn a_newer_programs_directives_are_refused_and_not_ignored() {
     let codebooks = Codebooks::new();
     let mut newer_directive = move_to(1, 256).encode().to_vec();
-    newer_directive[0] = 3;
+    newer_directive[0] = 99;
 
     let mut newer_codebook = Vec::new();
     let mut out = SectionWriter::new(&mut newer_codebook);
@@ -182,7 +182,7 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
 
     assert!(matches!(
         Assignment::default().apply(&newer_directive.into(), &codebooks, DIMS),
-        Effect::Unreadable(4)
+        Effect::Unreadable(100)
     ));
     assert!(matches!(
         Assignment::default().apply(&install.encode(), &codebooks, DIMS),

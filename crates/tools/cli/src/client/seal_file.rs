@@ -17,7 +17,7 @@ use tidemark_core::Timestamp;
 use tidemark_seals::Fact;
 
 /// Each version has added kinds of fact, which an earlier program would refuse or misread. Version 8 has releases.
-const VERSION: u32 = 8;
+const VERSION: u32 = tidemark_core::Level::NEWEST.formats().seals_file as u32;
 
 /// One line.
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::{error::unavailable, services::Services};
 pub(super) async fn last_earlier_commit(services: &Services, deadline: Instant) -> Result<Commit, ApiError> {
     let known = &services.views.last_earlier_commit;
     if let Some(last) = known.get() {
-        return Ok(last.fourth);
+        return Ok(*last);
     }
     let last = Box::pin(services.log.last_earlier_commit(deadline)).await.map_err(|refusal| {
         unavailable(format!(
@@ -18,7 +18,7 @@ pub(super) async fn last_earlier_commit(services: &Services, deadline: Instant) 
              that /v1/status shows as down"
         ))
     })?;
-    Ok(known.get_or_init(|| last).fourth)
+    Ok(*known.get_or_init(|| last))
 }
 
 /// The warning for a search that names such a commit. It depends on no seal, so it says nothing of any sealed filing.

@@ -7,10 +7,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Allowances, CommitStamp, Timestamp};
+use tidemark_core::{Allowances, CommitStamp, Level, Timestamp};
 use tidemark_wire::Address;
-
-use super::Rules;
 
 /// Stands for an outage that nothing measured: ten years.
 const UNKNOWN_GAP_MS: u64 = 10 * 365 * 24 * 3600 * 1000;
@@ -83,7 +81,7 @@ impl Clocks {
     /// Whatever commit times have lost since then has added to the lead.
     pub fn note_watermark(
         &mut self,
-        rules: Rules,
+        level: Level,
         writer: &str,
         watermark: Timestamp,
         declared_ms: Option<u64>,
@@ -92,7 +90,7 @@ impl Clocks {
         let known = self.writers.get(writer).copied();
         let lost_ms = self.allowances.lost_since_ms(known.map(|known| known.arrived).unwrap_or_default());
         let lead_ms = declared_ms.unwrap_or(0);
-        let is_older_format = rules < Rules::Format3;
+        let is_older_format = level < Level::L3;
         let clock = match known {
             // Sent again, a watermark is no fresher than it was the first time.
             Some(known) if watermark == known.highest => {
@@ -163,7 +161,7 @@ mod tests {
                 now += pause;
                 let delivered = now - delay - behind;
                 let (watermark, lead_ms) = (time(delivered + skew), 1000 * skew.max(0) as u64);
-                clocks.note_watermark(Rules::Format3, "fleet", watermark, Some(lead_ms), time(now));
+                clocks.note_watermark(Level::L3, "fleet", watermark, Some(lead_ms), time(now));
                 prop_assert!(clocks.vouched("fleet", watermark) <= time(delivered));
             }
         }
@@ -172,20 +170,20 @@ mod tests {
     #[test]
     fn a_fast_clock_that_is_set_right_counts_as_right_at_once() {
         let mut clocks = Clocks::default();
-        clocks.note_watermark(Rules::Format3, "fleet", Timestamp(640_000), Some(540_000), Timestamp(100_000));
-        clocks.note_watermark(Rules::Format3, "fleet", Timestamp(101_000), Some(0), Timestamp(101_000));
+        clocks.note_watermark(Level::L3, "fleet", Timestamp(640_000), Some(540_000), Timestamp(100_000));
+        clocks.note_watermark(Level::L3, "fleet", Timestamp(101_000), Some(0), Timestamp(101_000));
         assert_eq!(clocks.vouched("fleet", Timestamp(101_000)), Timestamp(101_000));
     }
 
     #[test]
     fn a_fast_machine_that_takes_over_with_a_backlog_is_as_far_behind_as_it_says() {
-        let vouched = |rules| {
+        let vouched = |level| {
             let mut clocks = Clocks::default();
-            clocks.note_watermark(rules, "fleet", Timestamp(100_000), Some(0), Timestamp(100_000));
-            clocks.note_watermark(rules, "fleet", Timestamp(130_000), Some(60_000), Timestamp(100_000));
+            clocks.note_watermark(level, "fleet", Timestamp(100_000), Some(0), Timestamp(100_000));
+            clocks.note_watermark(level, "fleet", Timestamp(130_000), Some(60_000), Timestamp(100_000));
             clocks.vouched("fleet", Timestamp(130_000))
         };
-        assert_eq!(vouched(Rules::Format3), Timestamp(70_000));
-        assert_eq!(vouched(Rules::Format2), Timestamp(100_000), "old ticks replay as they ran");
+        assert_eq!(vouched(Level::L3), Timestamp(70_000));
+        assert_eq!(vouched(Level::L2), Timestamp(100_000), "old ticks replay as they ran");
     }
 }

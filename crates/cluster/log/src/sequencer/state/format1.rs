@@ -10,12 +10,12 @@ use std::{
 
 use serde::{Deserialize, de::DeserializeOwned};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Commits, Index, Timestamp,
+    Allowances, Commit, CommitStamp, Commits, Index, Level, Timestamp,
     record::{self, BatchRef, Delete},
 };
 use tidemark_wire::{Address, log};
 
-use super::{Rules, clocks, history, holds, retention::Retention};
+use super::{clocks, history, holds, retention::Retention};
 
 #[derive(Deserialize)]
 struct Tick {
@@ -137,7 +137,7 @@ pub fn tick(bytes: &[u8]) -> postcard::Result<super::Tick> {
     let Tick { index, time, since, retention_ms, checkpointed, unwanted, slack_bytes, orders } = tick;
     let order = |Order { id, expires, action }| Arc::new(log::Order { id, expires, action: action.into() });
     Ok(super::Tick {
-        rules: Rules::Format1,
+        level: Level::L1,
         index,
         time,
         since,

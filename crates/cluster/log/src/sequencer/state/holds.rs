@@ -6,10 +6,8 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Index, record::HeldChange};
+use tidemark_core::{Commit, Index, Level, record::HeldChange};
 use tidemark_wire::log::{Hold, Owner, Rejection};
-
-use super::Rules;
 
 /// For one owner: one for each of 9,000 analysts who share a key, and some to spare.
 pub const MAX_OWN_HOLDS: usize = 10_000;
@@ -81,7 +79,7 @@ impl Holds {
     }
 
     /// Ends the holds that are due, and returns how the held commits differ from the last record's.
-    pub fn advance(&mut self, rules: Rules, index: Index, now_ms: u64) -> HeldChange {
+    pub fn advance(&mut self, level: Level, index: Index, now_ms: u64) -> HeldChange {
         if now_ms < self.next_change_ms {
             return HeldChange::Same;
         }
@@ -91,9 +89,9 @@ impl Holds {
         self.next_change_ms = self.by_id.values().map(|(_, ends_ms)| *ends_ms).min().unwrap_or(u64::MAX);
         let held = self.by_id.values().map(|(hold, _)| hold.at[index]).collect();
         let before = std::mem::replace(&mut self.announced, held);
-        match rules {
+        match level {
             _ if before == self.announced => HeldChange::Same,
-            Rules::Format1 => HeldChange::All(self.announced.iter().copied().collect()),
+            Level::L1 => HeldChange::All(self.announced.iter().copied().collect()),
             _ => HeldChange::Some {
                 added: self.announced.difference(&before).copied().collect(),
                 removed: before.difference(&self.announced).copied().collect(),

@@ -11,11 +11,10 @@ mod restored;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Closure, CommitStamp, Index, PerIndex, Steps, Timestamp};
+use tidemark_core::{Closure, CommitStamp, Index, Level, PerIndex, Steps, Timestamp};
 use tidemark_wire::log::{Awaited, StandIn};
 
 pub use self::{door::Door, loss::Loss, restored::Restored};
-use super::Rules;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {
@@ -50,13 +49,13 @@ impl Provenance {
         self.door.refilled_since = Some(now);
     }
 
-    pub fn note_watermark(&mut self, rules: Rules, writer: &str, watermark: Timestamp) {
-        if rules < Rules::Format6 {
+    pub fn note_watermark(&mut self, level: Level, writer: &str, watermark: Timestamp) {
+        if level < Level::L6 {
             self.loss.replay_watermark(writer, watermark);
         }
         // Up to 0.3.0 a restore sent a watermark of 0, which is no sign of the writers' return.
         // Up to 0.4.0 any writer ended the wait of an index that had known none.
-        if watermark > Timestamp(0) && (rules < Rules::Format6 || self.restored.awaits(writer)) {
+        if watermark > Timestamp(0) && (level < Level::L6 || self.restored.awaits(writer)) {
             self.restored.note_watermark(writer);
         }
     }

@@ -13,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Index, Lifts, Partition, PerIndex, Timestamp, WholeThrough,
+    Commit, CommitStamp, Index, Level, Lifts, Partition, PerIndex, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
 use tidemark_wire::{
@@ -22,7 +22,7 @@ use tidemark_wire::{
     recovery::{Basis, Recoveries, Recovery},
 };
 
-use super::{Loss, Readings, Rules, Tick, Trim};
+use super::{Loss, Readings, Tick, Trim};
 use crate::sequencer::driver::SHORTEST_GAP;
 
 /// Every barrier's answer lists them, so older ones are forgotten once they are below the retention floor.
@@ -197,7 +197,7 @@ impl Tick {
 
     pub fn without_commit(index: Index, orders: Vec<Arc<Order>>) -> Self {
         Self {
-            rules: Rules::Format7,
+            level: Level::NEWEST,
             index,
             time: Timestamp::default(),
             since: None,

@@ -4,11 +4,11 @@
 //! while it has another. Saying that the writers have caught up ends them all.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{CommitStamp, Index, Timestamp};
+use tidemark_core::{CommitStamp, Index, Level, Timestamp};
 use tidemark_seals::Kinship;
 use tidemark_wire::log::{Awaited, StandIn};
 
-use super::{Rules, State};
+use super::State;
 
 /// Those that no stand-in shows. Earlier releases' snapshots lack them, so their ticks change neither.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,15 +26,15 @@ impl State {
     }
 
     /// Bringing back this history's own orders is a step of the restore or recovery that awaits an admin, if one does.
-    pub(super) fn note_import(&mut self, rules: Rules, kinship: Kinship, now: Timestamp) {
+    pub(super) fn note_import(&mut self, level: Level, kinship: Kinship, now: Timestamp) {
         let is_a_step = kinship != Kinship::Stranger && self.provenance.restored.awaited.is_some();
         self.provenance.door.refilled_since = Some(now);
-        self.refill_causes.backfill |= rules >= Rules::Format6 && !is_a_step;
+        self.refill_causes.backfill |= level >= Level::L6 && !is_a_step;
     }
 
-    pub(super) fn note_backup(&mut self, rules: Rules, through: Timestamp, awaited: Awaited, now: Timestamp) {
+    pub(super) fn note_backup(&mut self, level: Level, through: Timestamp, awaited: Awaited, now: Timestamp) {
         self.provenance.note_backup(through, awaited, now);
-        self.refill_causes.restore |= rules >= Rules::Format6;
+        self.refill_causes.restore |= level >= Level::L6;
     }
 
     /// A call that was meant for an earlier refill does nothing.
@@ -47,7 +47,7 @@ impl State {
     /// Returns whether the index had that stand-in.
     pub(super) fn end_stand_in(
         &mut self,
-        rules: Rules,
+        level: Level,
         stand_in: &StandIn,
         index: Index,
         now: &CommitStamp,
@@ -55,7 +55,7 @@ impl State {
         let had_it = self.provenance.end(stand_in, index, now);
         self.refill_causes.restore &= *stand_in != StandIn::Backup;
         let are_all_back = !matches!(stand_in, StandIn::Restore(_)) && self.provenance.stop_awaiting_admin();
-        if are_all_back && rules >= Rules::Format6 && self.refill_causes == RefillCauses::default() {
+        if are_all_back && level >= Level::L6 && self.refill_causes == RefillCauses::default() {
             self.provenance.door.refilled_since = None;
         }
         had_it

@@ -1,6 +1,6 @@
 use proptest::{collection::vec, prelude::*};
 use tidemark_core::{
-    Commits, DocKey, Revision,
+    Commits, DocKey, Level, Revision,
     record::{BatchId, BatchRef, Delete},
 };
 
@@ -25,7 +25,7 @@ impl Log {
     fn next_tick(&self, passed_ms: u64, orders: &[Arc<Order>]) -> Tick {
         let newest = self.state.newest();
         Tick {
-            rules: Rules::Format3,
+            level: Level::L3,
             index: INDEX,
             time: newest.time.plus_millis(passed_ms),
             since: Some((newest.commit, passed_ms)),
@@ -561,7 +561,7 @@ fn a_snapshot_of_format_9_is_read_with_all_its_commits_as_earlier_ones() {
 #[test]
 fn one_step_serves_every_lift_that_it_is_long_enough_for() {
     let mut log = Log::default();
-    log.state.take_step(Rules::Format3, INDEX, Commit(1), LEAST_STEP);
+    log.state.take_step(Level::L3, INDEX, Commit(1), LEAST_STEP);
     let mut sum_after = |least| {
         log.run(Action::Step { first: Commit(1), least }).unwrap();
         log.idle(200);

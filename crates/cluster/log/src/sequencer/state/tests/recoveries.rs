@@ -7,10 +7,7 @@ impl Log {
         let order = self.order(action);
         let tick = self.next_tick(20, &[order]);
         let leads = vec![("fast".into(), 60_000)];
-        self.state
-            .tick(Tick { rules: Rules::Format6, retention_ms: 60_000, leads, ..tick })
-            .outcomes
-            .remove(0)
+        self.state.tick(Tick { level: Level::L6, retention_ms: 60_000, leads, ..tick }).outcomes.remove(0)
     }
 
     fn after_100_seconds() -> Self {

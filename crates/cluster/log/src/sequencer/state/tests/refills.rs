@@ -37,7 +37,7 @@ impl Log {
     fn run_upgraded(&mut self, action: Action) -> Outcome {
         let order = self.order(action);
         let tick = self.next_tick(20, &[order]);
-        self.state.tick(Tick { rules: Rules::Format7, ..tick }).outcomes.remove(0)
+        self.state.tick(Tick { level: Level::L7, ..tick }).outcomes.remove(0)
     }
 
     fn puts_under_the_rules(&self) -> Action {

@@ -14,7 +14,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// One in this many notes goes to the log too.
 const LOGGED_ONE_IN: u32 = 40;
 
-pub(crate) async fn migrate(shard: &Shard, config: StoreConfig) -> Result<(), StoreError> {
+pub(super) async fn migrate(shard: &Shard, config: StoreConfig) -> Result<(), StoreError> {
     let (disk, memory_bytes) = (shard.env.disk(), shard.config.memory_bytes);
     let (report, mut progress) = watch::channel(None);
     let job = move || Store::migrate(&disk, &config, memory_bytes, &|it| _ = report.send(Some(it)));
