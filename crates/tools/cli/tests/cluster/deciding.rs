@@ -166,6 +166,17 @@ async fn a_decision_on_a_rule_reaches_no_further_than_that_rule() {
 }
 
 #[tokio::test]
+async fn a_docket_of_more_filings_than_a_page_is_listed_and_sealed_whole() {
+    let (cluster, desk) = start().await;
+    cluster.load(&Vec::from_iter((0..1100).map(|rank| in_docket(rank, 1, "sealed")))).await;
+    let rule = make_rule(&cluster, "sealed", "--forever").await;
+    assert_eq!(withheld(&cluster).await, Vec::from_iter(0..1100));
+    let said = desk.run(&cluster, &format!("seals settle --rule {rule} --sealed")).await.unwrap();
+    assert_says(&said, &["100 filings as sealed"]);
+    assert_eq!((withheld(&cluster).await, deleted_revision(&cluster, 1099).await), (vec![], json!(1)));
+}
+
+#[tokio::test]
 async fn a_rule_that_is_repeated_names_the_filings_that_an_admin_has_released() {
     let (cluster, desk) = start().await;
     cluster.load(&[0, 1].map(|rank| in_docket(rank, 1, "sealed"))).await;
