@@ -21,12 +21,3 @@ pub struct OpenRequest {
     #[schema(value_type = String, format = DateTime)]
     pub since: Timestamp,
 }
-
-/// A time during which writers deliver history again.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Refill {
-    /// `refilling_since` in the status. It keeps a late copy of a call from ending a later refill.
-    #[schema(value_type = String, format = DateTime)]
-    pub since: Timestamp,
-}

@@ -25,7 +25,7 @@ mod vector;
 mod waiver;
 mod write;
 
-pub use closure::{Closed, OpenRequest, Refill};
+pub use closure::{Closed, OpenRequest};
 pub use commit_fault::{CommitFault, CommitFaultKind};
 pub use doubts::{
     DoubtCause, DoubtPage, DoubtQuery, DoubtedFiling, Finding, ListedDoubt, SettleRequest, SettleResponse,

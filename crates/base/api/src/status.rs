@@ -37,9 +37,6 @@ pub struct Status {
     pub cluster: String,
     /// Null unless analysts are kept out.
     pub closed: Option<Closed>,
-    /// Null unless writers may be delivering history again. Puts that a seal may have covered are then withheld.
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub refilling_since: Option<Timestamp>,
     /// How many filings are withheld until an admin decides. `/v1/doubts` lists them.
     #[serde(default)]
     pub doubts: u64,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, CommitStamp, Commits, Index, Numbering, PerIndex, RankingHistory, Timestamp};
+use crate::{Commit, Commits, Index, Numbering, PerIndex, RankingHistory, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
@@ -23,13 +23,9 @@ pub struct ReadTerms {
     pub closure: Option<Closure>,
     /// From a forced recovery until the opening, and from a report of old disks until the next recovery.
     pub whole_through: Option<WholeThrough>,
-    /// The seal rules from before this commit time may have been lifted in a lost commit, and await an admin's word.
-    pub rules_in_doubt: Option<Timestamp>,
     /// The commits that ended a restore or a closure. Earlier views may have revisions that are sealed elsewhere, or only
     /// a part of the backup, so they are read only under an analyst's hold.
     pub restored_at: Commits,
-    /// The keyword commit time since which writers may be delivering history again, until an admin says that they have caught up.
-    pub refilled_since: Option<Timestamp>,
     /// Only the keyword index's is used.
     pub ranking: RankingHistory,
 }
@@ -77,20 +73,13 @@ impl ReadTerms {
                 .values()
                 .filter_map(|terms| terms.whole_through)
                 .reduce(WholeThrough::earliest),
-            rules_in_doubt: each.keyword.rules_in_doubt,
             restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
-            refilled_since: each.keyword.refilled_since,
             ranking: each.keyword.ranking.clone(),
         }
     }
 
     pub fn may_lack_seals(&self) -> bool {
         self.closure.is_some()
-    }
-
-    /// If writers are delivering history again, and by this keyword commit have not caught up: since when.
-    pub fn awaits_writers_since(&self, newest: CommitStamp) -> Option<Timestamp> {
-        self.refilled_since.filter(|&since| newest.source_time.is_some_and(|reached| reached < since))
     }
 
     /// The commits at which the index resumed after forced recoveries, oldest first.

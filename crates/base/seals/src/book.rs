@@ -309,7 +309,7 @@ impl OrderBook {
         {
             return Ok(());
         }
-        match order.is_rule() || now.lifts_for_good {
+        match order.is_forever() || now.lifts_for_good {
             true if now.is_earlier => {}
             true => self.check_room_for_ends(ROOM_WITH_RULES, now)?,
             false => self.check_room_for_ends(MAX_ENDED_BYTES, now)?,
@@ -337,7 +337,7 @@ impl OrderBook {
         standing.is_swept = true;
         standing.swept_at.get_or_insert(now.commit);
         self.standing_edition = now.edition;
-        if !standing.order.is_rule() && !now.lifts_for_good {
+        if !standing.order.is_forever() && !now.lifts_for_good {
             let ended = standing.ended();
             self.insert_ended(ended, now);
         }
@@ -419,7 +419,7 @@ impl OrderBook {
     pub(crate) fn insert_standing(&mut self, standing: StandingOrder, now: Moment) -> Result<(), Refused> {
         let order = &standing.order;
         let bytes = self.standing_bytes + encoded_size(&order.filter);
-        let has_spare = if now.lifts_for_good { !standing.is_own } else { !order.is_rule() };
+        let has_spare = if now.lifts_for_good { !standing.is_own } else { !order.is_forever() };
         let limit = |usual: usize| if has_spare { usual + usual / SPARE_PART } else { usual };
         if self.standing.len() >= limit(MAX_STANDING) || bytes > limit(MAX_STANDING_BYTES) {
             return Err(Refused::TooManyStanding {
@@ -444,7 +444,7 @@ impl OrderBook {
     /// Accounts for an order that is about to be added, or has just been removed. A rule counts once, by its public id, as
     /// in the logs of earlier releases.
     fn toggle_version(&mut self, order: &SealOrder) {
-        if !order.is_rule() {
+        if !order.is_forever() {
             self.version.0 ^= order.id.nonce;
         } else if self.rule(order.rule()).next().is_none() {
             self.version.0 ^= order.rule().0;
@@ -483,6 +483,6 @@ impl OrderBook {
 
     /// The orders that make up a rule: this cluster's own, and those that it has taken from others.
     pub(crate) fn rule(&self, rule: RuleId) -> impl Iterator<Item = &StandingOrder> {
-        self.standing_of(rule).filter(|it| it.order.is_rule())
+        self.standing_of(rule).filter(|it| it.order.is_forever())
     }
 }

@@ -127,7 +127,7 @@ impl SealOrder {
         self.id.rule
     }
 
-    pub fn is_rule(&self) -> bool {
+    pub fn is_forever(&self) -> bool {
         self.extent == Extent::Forever
     }
 }

@@ -1,6 +1,5 @@
 //! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
 
-mod look;
 mod put_check;
 
 use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
@@ -8,16 +7,13 @@ use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, FilingFact, Index, Lift, Partition, PerIndex, RoleChange,
-    SlotRange, Timestamp, Veil, Waiver,
+    Commit, CommitStamp, Commits, FilingFact, Index, Lift, Partition, PerIndex, RoleChange, SlotRange,
+    Timestamp, Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 use tidemark_seals::{OrderChange, RulesVersion, earlier::RuleChange};
 
-pub use self::{
-    look::Look,
-    put_check::{Findings, PutCheck, PutMark},
-};
+pub use self::put_check::{Findings, PutCheck, PutMark};
 use crate::{Address, Call, Link, batch::Slice};
 
 /// Asks a log node to keep an encoded batch. The reply comes once it is synced.
@@ -68,7 +64,6 @@ pub struct Submit {
     /// The puts in its batch, against which later orders are checked.
     pub puts: Vec<PutMark>,
     pub checks: Vec<PutCheck>,
-    pub look: Option<Look>,
     /// The order is turned away if the index has taken a later [step](tidemark_core::Steps) than this one.
     pub known_step: Option<Commit>,
 }
@@ -151,7 +146,7 @@ pub enum Action {
     Close,
     /// Lets them in again, unless the index has been closed after this commit time.
     Open(Timestamp),
-    /// Lets the seal rules act again, unless a recovery has been forced after this commit time.
+    /// It does nothing. Only the logs of 0.5.0 and earlier have it.
     ConfirmRules(Timestamp),
     /// Interrupts a working index, so that a replica at this commit may become its partition's basis.
     RecoverAgain(Commit),
@@ -181,9 +176,9 @@ pub enum Action {
     ChangeRoles(RoleChange),
     /// A partition's last replica lacks these commits. The next forced recovery counts them as lost.
     NoteLack(crate::recovery::Lack),
-    /// See [`tidemark_seals::Screen`].
+    /// Only the logs of 0.5.0 have it.
     BeginRefill,
-    /// Ends the refill, unless it has begun anew after this commit time.
+    /// Likewise.
     EndRefill(Timestamp),
 }
 
@@ -335,10 +330,7 @@ pub enum Rejection {
         "the records of past seals by filter have reached their limit of {bytes} bytes; seal by id or by rule"
     )]
     TooManyPastSeals { bytes: u32 },
-    /// These filings of [`Submit::look`] may have changed in the commits up to `through`. Only a leader says this, and no state stores it.
-    #[error("a filing that it would seal has changed since it was looked up")]
-    Overtaken { keys: BTreeSet<DocKey>, through: Commit },
-    /// One for each of [`Submit::checks`]. No state stores this either.
+    /// One for each of [`Submit::checks`]. Only a leader says this, and no state stores it.
     #[error("other puts of the same revisions may have landed")]
     MetOtherPuts(Vec<Findings>),
 }

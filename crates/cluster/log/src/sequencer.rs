@@ -1,6 +1,5 @@
 //! An index's sequencer: the replicated state that orders batches into commits, and the leader that feeds it.
 
-mod changed_filings;
 mod commit_clock;
 mod driver;
 mod holdback;
@@ -19,15 +18,13 @@ use std::{
 };
 
 use tidemark_consensus::{FormatError, Group, GroupId, StateMachine};
-use tidemark_core::{
-    Allowances, Commit, CommitStamp, Index, Level, Partition, PutVersion, ReadTerms, Timestamp,
-};
+use tidemark_core::{Allowances, Commit, CommitStamp, Index, Level, Partition, ReadTerms, Timestamp};
 use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Decision, Hold, Kept, Leads, Look, Order, Owner, PutCheck, PutMark, Records, SequencerStatus,
+        Action, Decision, Hold, Kept, Leads, Order, Owner, PutCheck, PutMark, Records, SequencerStatus,
         Submit, Write,
     },
     recovery::Recoveries,
@@ -38,10 +35,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{
-    changed_filings::Change,
-    state::{Outcome, Tick, Ticked, format1},
-};
+use self::state::{Outcome, Tick, Ticked, format1};
 pub use self::{
     driver::Driver,
     state::{ORDER_LIFETIME_COMMITS, State, one_reply},
@@ -132,7 +126,6 @@ pub struct Waiting {
     leads: Leads,
     puts: Vec<PutMark>,
     checks: Vec<PutCheck>,
-    look: Option<Look>,
     known_step: Option<Commit>,
     done: oneshot::Sender<Result<Outcome, Refusal>>,
     room: OwnedSemaphorePermit,
@@ -141,14 +134,6 @@ pub struct Waiting {
 impl Waiting {
     fn write(&self) -> Option<&Write> {
         if let Action::Write(write) = &self.order.action { Some(write) } else { None }
-    }
-
-    fn changes(&self) -> impl Iterator<Item = Change> {
-        let seals = self.write().into_iter().flat_map(|write| {
-            let deletes = write.deletes.iter().map(|it| (it.key, PutVersion::whole(it.revision)));
-            deletes.chain(write.screening.veils.iter().map(|it| (it.key, it.version)))
-        });
-        self.puts.iter().map(|put| (put.key, put.version)).chain(seals)
     }
 }
 
@@ -178,7 +163,7 @@ impl Sequencer {
 
     /// Decides only by a tick that a majority has applied, also for an order that is already in a commit.
     pub async fn submit(&self, submit: Submit) -> Result<Decision, Refusal> {
-        let Submit { order, leads, puts, checks, look, known_step, .. } = submit;
+        let Submit { order, leads, puts, checks, known_step, .. } = submit;
         self.check_leading()?;
         let needed = placement::copies_needed(self.group.status().borrow().voters.len());
         if let Action::Write(write) = &order.action
@@ -202,7 +187,7 @@ impl Sequencer {
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
-        let _ = self.queue.send(Waiting { order, leads, puts, checks, look, known_step, done, room });
+        let _ = self.queue.send(Waiting { order, leads, puts, checks, known_step, done, room });
         let outcome =
             outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))?;
         Ok(Decision { outcome, last_step: self.group.read(|state| state.last_step(self.index)) })

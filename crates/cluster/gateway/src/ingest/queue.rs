@@ -4,10 +4,10 @@
 //! batches with puts and one for those without, so that deletes never wait behind puts. A third takes the batches
 //! that the leader has turned away, so that a rush of those holds up no new batch.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, CommitStamp, DocKey, Index};
+use tidemark_core::{CommitStamp, Index};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_wire::log::{Findings, Rejection};
@@ -44,11 +44,6 @@ pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Unsaved {
     /// It was tested against seal rules that are out of date.
     RulesChanged,
-    /// These filings may have changed since the look-up that its seals rest on. A look at `through` would see how.
-    Overtaken {
-        keys: BTreeSet<DocKey>,
-        through: Commit,
-    },
     /// The leader has found other puts of its revisions, or of those of a batch that it was joined with.
     TurnedAway(Findings),
     /// It can never be saved.
@@ -69,7 +64,6 @@ impl From<LogError> for Unsaved {
             LogError::Rejected(Rejection::MetOtherPuts(mut found)) => {
                 Self::TurnedAway(found.pop().unwrap_or_default())
             }
-            LogError::Rejected(Rejection::Overtaken { keys, through }) => Self::Overtaken { keys, through },
             error if error.maybe_saved() => Self::Other(from_log(error)),
             error => Self::Refused(from_log(error)),
         }
@@ -83,7 +77,6 @@ impl From<Unsaved> for ApiError {
             Unsaved::TurnedAway(_) => unavailable(
                 "other batches keep putting this one's revisions. Nothing was saved; send it again",
             ),
-            Unsaved::Overtaken { keys, through } => from_log(Rejection::Overtaken { keys, through }.into()),
             Unsaved::Refused(error) | Unsaved::Other(error) => error,
         }
     }
@@ -203,12 +196,10 @@ async fn coalesce(
     }
 }
 
-/// A batch with a last commit would fail its neighbours by being late, and one with a look by being overtaken. One that
+/// A batch with a last commit would fail its neighbours by being late. One that
 /// keeps being turned away may have a neighbour to blame each time.
 fn goes_alone(submission: &Submission) -> bool {
-    submission.times_turned_away >= JOINED_ATTEMPTS
-        || submission.last_commit.is_some()
-        || submission.look.is_some()
+    submission.times_turned_away >= JOINED_ATTEMPTS || submission.last_commit.is_some()
 }
 
 fn join<'a>(
@@ -223,7 +214,6 @@ fn join<'a>(
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
         all.checks.extend(part.checks);
-        all.look = all.look.or(part.look);
         all.screened = part.screened;
         all.last_commit = all.last_commit.or(part.last_commit);
         all

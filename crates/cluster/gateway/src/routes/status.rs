@@ -100,7 +100,6 @@ pub(super) async fn look(
         models: settings.models.clone(),
         cluster: format!("{cluster:032x}"),
         closed: views.closed(),
-        refilling_since: views.barriers.seen().and_then(|seen| seen.terms.refilled_since),
     };
     (status, sequencers, copies)
 }

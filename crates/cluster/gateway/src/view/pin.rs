@@ -8,7 +8,6 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, Commits, DocKey, Partitioning, SlotRange, View};
-use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
@@ -45,7 +44,6 @@ impl From<ApiError> for Failure {
 pub struct Pin<'a> {
     pub(super) barriers: &'a Barriers,
     early_holds: &'a EarlyHolds,
-    pub(super) log: &'a LogClient,
     pub content: &'a ContentRoom,
     pub wanted: &'a Wanted,
     pub at: Commits,
@@ -60,7 +58,6 @@ impl<'a> Pin<'a> {
     pub(super) fn new(
         barriers: &'a Barriers,
         early_holds: &'a EarlyHolds,
-        log: &'a LogClient,
         content: &'a ContentRoom,
         wanted: &'a Wanted,
         at: Commits,
@@ -69,7 +66,6 @@ impl<'a> Pin<'a> {
         Self {
             barriers,
             early_holds,
-            log,
             content,
             wanted,
             at,

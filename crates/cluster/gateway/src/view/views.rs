@@ -63,7 +63,6 @@ pub struct Views {
     pub early_holds: EarlyHolds,
     /// The last keyword commit that a release before 0.4.0 made.
     pub last_earlier_commit: OnceLock<Commit>,
-    log: LogClient,
     content: ContentRoom,
     open_requests: Semaphore,
     /// The newest commits that a search has been answered at, and when they last rose.
@@ -83,8 +82,7 @@ impl Views {
         Arc::new(Self {
             waves,
             barriers,
-            early_holds: EarlyHolds::new(log.clone()),
-            log,
+            early_holds: EarlyHolds::new(log),
 
             last_earlier_commit: OnceLock::new(),
             content,
@@ -144,15 +142,7 @@ impl Views {
             let Some((index, commit)) =
                 at.iter().find(|(index, at)| at.0 > watermark[*index].0 + COMMITS_AHEAD)
             else {
-                return Ok(Pin::new(
-                    &self.barriers,
-                    &self.early_holds,
-                    &self.log,
-                    &self.content,
-                    wanted,
-                    at,
-                    seat,
-                ));
+                return Ok(Pin::new(&self.barriers, &self.early_holds, &self.content, wanted, at, seat));
             };
             drop(seat);
             self.barriers.pass(wave, wanted.deadline).await?.check_exists(at, wanted.session)?;

@@ -106,7 +106,6 @@ impl LogClient {
                 leads: Leads::new(),
                 puts: Vec::new(),
                 checks: Vec::new(),
-                look: None,
                 known_step: last.map(|last| last.known_step),
             },
             deadline,

@@ -12,7 +12,7 @@ use tidemark_seals::RulesVersion;
 use tidemark_wire::{
     Refusal,
     batch::{self, BatchError},
-    log::{Action, Leads, Look, Order, PutCheck, PutMark, Screening, StoreBatch, Submit, Write},
+    log::{Action, Leads, Order, PutCheck, PutMark, Screening, StoreBatch, Submit, Write},
 };
 use tokio::time::Instant;
 
@@ -38,8 +38,6 @@ pub struct Submission {
     pub leads: Leads,
     /// The seal rules that the puts were tested against. Keyword puts need it, once there are any.
     pub screened: Option<RulesVersion>,
-    /// The look-up that its deletes and veils rest on, if any do.
-    pub look: Option<Look>,
     /// The last commit that they may land in, if their writer names one.
     pub last_commit: Option<LastCommit>,
     /// One for each writer's batch that the puts come from.
@@ -76,7 +74,6 @@ impl LogClient {
             watermarks,
             leads,
             screened,
-            look,
             last_commit,
             checks,
             times_turned_away: _,
@@ -113,7 +110,6 @@ impl LogClient {
             leads,
             checks,
             puts: marks,
-            look,
             known_step: last_commit.map(|last| last.known_step),
         };
         let ordering = self.send_order(submit, deadline);

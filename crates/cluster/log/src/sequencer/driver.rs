@@ -27,7 +27,6 @@ use tokio::{
 
 use super::{
     Waiting,
-    changed_filings::ChangedFilings,
     commit_clock::CommitClock,
     holdback::Holdback,
     resumption,
@@ -76,9 +75,6 @@ impl Watched {
     }
 }
 
-/// An order that the leader leaves out of its tick, and why.
-type Suspect = (Waiting, Rejection);
-
 pub struct Driver {
     pub env: Env,
     pub index: Index,
@@ -104,8 +100,6 @@ impl Driver {
         let (mut proposed, mut gap) = (started, SHORTEST_GAP);
         let (mut has_announced_skip, mut held_over) = (false, None);
         let mut last_stamped = Timestamp::default();
-        let mut changed_term = None;
-        let mut changed = ChangedFilings::default();
         let mut winners = Winners::after(Commit::ZERO);
         loop {
             sleep_until(proposed + gap).await;
@@ -138,11 +132,6 @@ impl Driver {
             (proposed, gap) = (Instant::now(), gap_after(&waiting));
             let term = self.group.status().borrow().leading;
             let newest = self.group.read(State::newest);
-            if term.is_none() || term != changed_term {
-                changed_term = term;
-                changed = ChangedFilings::default();
-            }
-            changed.continue_from(newest.commit);
             match term {
                 Some(_) => winners.continue_from(newest.commit),
                 None => winners.note_unknown_outcome(),
@@ -166,7 +155,6 @@ impl Driver {
                 continue;
             }
             self.refuse_stepped_over(&mut waiting);
-            let (waiting, mut suspects) = self.part_overtaken(&changed, waiting);
             let (waiting, left_out) = self.part_by_checks(&winners, waiting);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
@@ -211,24 +199,17 @@ impl Driver {
                     counted = Some((commit, at.unwrap_or_else(Instant::now)));
                     let landed =
                         waiting.iter().zip(&ticked.outcomes).filter(|(_, it)| **it == Ok(ticked.stamp));
-                    if self.index == Index::Keyword {
-                        changed
-                            .note_commit(commit, landed.clone().flat_map(|(it, _)| it.changes()).collect());
-                    }
                     let writes = landed.filter_map(|(it, _)| Some((it.write()?, &it.puts[..])));
                     winners.note_commit(commit, writes, &|stamp| self.lifted(stamp));
-                    suspects.extend(left_out.into_iter().map(|it| self.with_findings(&winners, it)));
                     let mut answers = Vec::from_iter(waiting.into_iter().zip(ticked.outcomes));
-                    answers.extend(self.turn_away(suspects));
+                    answers.extend(self.turn_away(&winners, left_out));
                     self.acknowledge(position, answers);
                 }
                 // A deposed leader's entry may still be committed by a voter that has it.
                 Err(_) => {
                     counted = None;
                     winners.note_unknown_outcome();
-                    changed = ChangedFilings::default();
                     refuse(waiting.into_iter().chain(left_out), &lost_majority(self.index));
-                    refuse(suspects.into_iter().map(|(waiting, _)| waiting), &lost_majority(self.index));
                 }
             }
         }
@@ -255,27 +236,6 @@ impl Driver {
         refuse(late, &Refusal::Invalid("the log has restarted, and its commit numbers have jumped".into()));
     }
 
-    /// Takes out the orders whose seals rest on a look that no longer holds.
-    fn part_overtaken(&self, changed: &ChangedFilings, all: Vec<Waiting>) -> (Vec<Waiting>, Vec<Suspect>) {
-        let lifted = |stamp| self.lifted(stamp);
-        let rejection = |waiting: &Waiting| {
-            let look = waiting.look.as_ref()?;
-            let through = self
-                .group
-                .read(|state| (!state.has_decided(&waiting.order)).then(|| state.newest().commit))?;
-            let keys = changed.overtaken(look, lifted);
-            (!keys.is_empty()).then_some(Rejection::Overtaken { keys, through })
-        };
-        let (mut clear, mut overtaken) = (Vec::new(), Vec::new());
-        for waiting in all {
-            match rejection(&waiting) {
-                Some(rejection) => overtaken.push((waiting, rejection)),
-                None => clear.push(waiting),
-            }
-        }
-        (clear, overtaken)
-    }
-
     fn lifted(&self, stamp: PutStamp) -> PutStamp {
         self.group.read(|state| state.highest_lifted(stamp))
     }
@@ -291,21 +251,18 @@ impl Driver {
         all.into_iter().partition(|_| admitted.next() == Some(true))
     }
 
-    /// Call it once the tick that left the order out is committed, so that the findings cover that too.
-    fn with_findings(&self, winners: &Winners, waiting: Waiting) -> Suspect {
-        let findings =
-            waiting.checks.iter().map(|check| winners.findings(check, &|stamp| self.lifted(stamp)));
-        let rejection = Rejection::MetOtherPuts(findings.collect());
-        (waiting, rejection)
-    }
-
-    /// The outcomes of the suspects, once the tick that they were left out of is committed.
-    fn turn_away(&self, mut suspects: Vec<Suspect>) -> impl Iterator<Item = (Waiting, Outcome)> {
-        let copies = self.group.read(|state| {
-            Vec::from_iter(suspects.extract_if(.., |(it, _)| state.has_decided(&it.order)).map(|(it, _)| it))
-        });
+    /// The outcomes of the orders that a tick has left out. Call it once that is committed, so that the findings cover it too.
+    fn turn_away(&self, winners: &Winners, mut left_out: Vec<Waiting>) -> Vec<(Waiting, Outcome)> {
+        let copies = self
+            .group
+            .read(|state| Vec::from_iter(left_out.extract_if(.., |it| state.has_decided(&it.order))));
         refuse(copies, &Refusal::InDoubt("another copy of the order has just been decided".into()));
-        suspects.into_iter().map(|(waiting, rejection)| (waiting, Err(rejection)))
+        let with_findings = |waiting: Waiting| {
+            let findings = waiting.checks.iter().map(|it| winners.findings(it, &|stamp| self.lifted(stamp)));
+            let rejection = Rejection::MetOtherPuts(findings.collect());
+            (waiting, Err(rejection))
+        };
+        left_out.into_iter().map(with_findings).collect()
     }
 
     /// Answers once a majority has applied the tick, so that every later barrier covers it. The next tick need

@@ -592,9 +592,7 @@ impl State {
             is_interrupted: self.survivors().is_some(),
             closure: self.provenance.closure(),
             whole_through: self.recoveries.whole_through(self.provenance.loss.whole_through()),
-            rules_in_doubt: None,
             restored_at: self.provenance.door.restored_at,
-            refilled_since: None,
             ranking: self.ranking.clone(),
             era: 0,
         }

@@ -129,7 +129,6 @@ async fn the_part_of_a_hold_that_a_dying_gateway_left_is_hidden_and_then_swept()
                     leads: Vec::new(),
                     puts: Vec::new(),
                     checks: Vec::new(),
-                    look: None,
                     known_step: None,
                 },
             ),

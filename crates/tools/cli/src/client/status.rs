@@ -86,12 +86,6 @@ fn describe(status: &Status) -> String {
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.closed.iter().map(|closed| format!("Searches are refused: {}.", closed.message)));
-    parts.extend(status.refilling_since.map(|since| {
-        format!(
-            "Refilling since {since}: puts that a seal may have covered are withheld. Run `tidemark seals caught-up` \
-             once the writers have delivered their history."
-        )
-    }));
     parts.extend((status.doubts > 0).then(|| super::doubts::summary(status.doubts)));
     parts.extend((status.doubts_of_upgrade > 0).then(|| {
         format!(
