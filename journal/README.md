@@ -9,6 +9,7 @@ These are places to start:
 | --- | --- |
 | The design | [Six decisions](../docs/architecture.md#six-decisions) |
 | Seals and corrections | [Rules withhold](rules-withhold.md), [one conditional write](one-conditional-write.md), [seals as facts](seals-as-facts.md), [a design without guesses](seals-without-guesses.md), [seals that travel](seals-that-travel.md), [stamps](stamps.md), [erasure](erasure.md), [receipts](receipts.md) |
+| Upgrades | [One level, and one migration](one-level.md) |
 | Lost disks and voters | [Voter recovery](voter-recovery.md), [old disks](old-disks-without-a-witness.md), [lost histories](strays.md) |
 | The keyword stage | [Search](keyword-search.md), [sketches](keyword-sketches.md), [conditions](conditions-once.md), [the dearest searches](keyword-tail.md) |
 | The dense stage | [Cells, not graphs](cells-not-graphs.md), [one rule](one-dense-rule.md), [the table of cells](cell-table.md), [the roofline](dense-roofline.md) |

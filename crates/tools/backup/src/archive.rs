@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Also covers the encoding of the puts' contents, and the kinds of fact among the seals.
-const FORMAT_VERSION: u32 = 9;
+const FORMAT_VERSION: u32 = tidemark_core::Level::NEWEST.formats().backup as u32;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

@@ -142,3 +142,16 @@ fn commits_that_have_left_the_log_are_still_exact() {
 fn commits_in_the_log_need_no_recount() {
     assert_eq!(replay(8, 40, 5, 200, 0.0), 0);
 }
+
+#[test]
+fn a_dying_row_takes_away_the_sections_of_its_ranges() {
+    let texts = vec!["under §§ 1981-1988 and [t]he re-\n\n1 See below.\n\u{c}st".to_owned(); 2];
+    let (parts, query) = (one_segment(&texts), Query::parse("§ 1985 the rest", Syntax::Legal).unwrap());
+    let (part, segments) = (&parts[0], segments(&parts));
+    let tally = Tally::rebuild(Commit(1), &segments, |_| part.row_set(|_| true));
+    let mut change = Change::default();
+    change.add_deaths(&[(&part.segment, part.rows(|document| document == 0)[0])]);
+    tally.apply(Commit(2), &change);
+    let left = tally.statistics(&query, Commit(2), &segments, |_| part.row_set(|n| n != 0), &mut || Ok(()));
+    assert_eq!(left.unwrap(), Searcher::new(&parts, &[false, true]).statistics(&query));
+}

@@ -98,7 +98,9 @@ def main(later_program: str, archive: str) -> None:
         "nodes": [{"name": it.name, "role": it.role, "address": it.address} for it in cluster.nodes],
     }
     (root / "cluster.json").write_text(json.dumps(layout, indent=2))
-    files = [it for it in sorted(root.rglob("*")) if it.is_file() and it.parent != root or it.suffix == ".json"]
+    files = [
+        it for it in sorted(root.rglob("*")) if it.is_file() and it.parent != root or it.suffix == ".json"
+    ]
     with tarfile.open(root / "all.tar", "w") as tar:
         for path in files:
             tar.add(path, path.relative_to(root))
