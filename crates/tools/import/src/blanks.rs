@@ -17,7 +17,7 @@ pub fn held_values(held: &HeldDocument) -> Option<Vec<f32>> {
     held.vector.clone().or_else(|| Some(held.tokens.as_ref()?.concat()))
 }
 
-/// Vectors under a veil can't be read, but a public correction will use them again.
+/// Withheld vectors can't be read, but an admin may release them.
 fn may_be_real(held: &HeldDocument) -> bool {
     held.veiled || held_values(held).is_some_and(|values| !is_blank(&values))
 }

@@ -114,15 +114,11 @@ fn is_near(sent: &[f32], stored: &[f32]) -> bool {
     sent.len() == stored.len() && distance <= ROUNDING.powi(2) * length
 }
 
-/// Those of the documents for which no put among `ops` is meant to replace the revision that is held. A veiled text
-/// may be of that revision though the index holds none, and only a put with a stamp corrects it.
+/// Those of the documents for which no put among `ops` is meant to replace the revision that is held.
 pub fn replacing_nothing(held: Vec<HeldDocument>, ops: &[Op]) -> HashSet<String> {
     let puts: HashSet<_> =
         ops.iter().filter(|op| op.op == OpKind::Put).map(|op| (&op.id, Some(op.revision))).collect();
-    held.into_iter()
-        .filter(|held| !held.veiled && !puts.contains(&(&held.id, held.revision)))
-        .map(|held| held.id)
-        .collect()
+    held.into_iter().filter(|held| !puts.contains(&(&held.id, held.revision))).map(|held| held.id).collect()
 }
 
 /// Whether what the cluster holds under the filing's id can be a reason not to write it.
@@ -337,8 +333,8 @@ impl<'a> Conflicts<'a> {
     /// The revision that the index shows, if the redaction would leave content of it that should go.
     fn uncovered(&self, filing: &Filing, index: Index, held: &HeldDocument) -> Option<Revision> {
         let values = held_values(held);
-        // Without content, what is held is sealed already. But veiled vectors would come back with the new text.
-        let has_content = held.text.is_some() || values.is_some() || (held.veiled && index != Index::Keyword);
+        // Without content, what is held is sealed already. But what is withheld may be released.
+        let has_content = held.text.is_some() || values.is_some() || held.veiled;
         let revision = held.revision.filter(|&it| it >= filing.revision && has_content)?;
         let is_harmless = if filing.has_content_for(index) {
             // The redaction of a text leaves zeros until its vectors come.

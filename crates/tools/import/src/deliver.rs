@@ -70,7 +70,7 @@ pub struct Outcome {
     /// Filings of which a put lost in that way, in this run or the earlier one.
     #[serde(skip)]
     pub not_taken: u64,
-    /// The ids of those that lost to other content of their own revision, or to a veil.
+    /// The ids of those that lost to other content of their own revision.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub lost: BTreeSet<String>,
     /// Text files that replaced, by a higher revision, a filing that is not known to have come from them.

@@ -81,7 +81,7 @@ pub async fn find(
 }
 
 fn has_lost(filing: &Filing, held: &HeldDocument) -> bool {
-    // A correction can replace what is only veiled.
+    // What is only withheld is still stored, and can be replaced.
     let is_sealed = !held.veiled && held.text.is_none() && held.vector.is_none() && held.tokens.is_none();
     let revision = Some(filing.revision);
     held.revision > revision || held.deleted_revision >= revision || (held.revision == revision && is_sealed)
