@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import nodes
-from commands import adopt, force_recovery, forget, on, until, url
+from commands import adopt, force_recovery, forget, on, start_spare, until, url
 from known_lib import CONTROL, run
 from sealing_lib import files_with
 
@@ -20,6 +20,7 @@ def main():
     on(cluster, "seal", "secret", "--forever")
     time.sleep(7)
     (*lost, survivor), shard, gateway = cluster.logs, cluster.shards[0], cluster.gateways[0]
+    start_spare(cluster)
     shard.kill()
     time.sleep(1)
     if not CONTROL:

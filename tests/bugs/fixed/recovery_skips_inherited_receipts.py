@@ -6,7 +6,7 @@
 import time
 
 import nodes
-from commands import adopt, force_recovery, forget, tm
+from commands import adopt, force_recovery, forget, start_spare, tm
 from known_lib import CONTROL, run
 
 
@@ -20,6 +20,7 @@ def main():
     tm("restore", old.folder + "/move", "--join", new.join, "--seals-from", old.join)
 
     (*lost, survivor), shard, gateway = new.logs, new.shards[0], new.gateways[0]
+    start_spare(new)
     shard.kill()
     time.sleep(2)
     if not CONTROL:

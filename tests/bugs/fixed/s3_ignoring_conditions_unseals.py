@@ -4,17 +4,16 @@ The store is a mock in this process, and every address is the mock's. The contro
 Refusing the store passes."""
 
 import hashlib
-import os
 import subprocess
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from nodes import BIN, Cluster
+from nodes import BIN, HOST, Cluster
 from tools_lib import CONTROL, main
 
-PORT, PLACE = int(os.environ.get("PORT_BASE", 7900)) + 50, "s3://bucket/weekly"
-URL = f"http://127.0.0.1:{PORT}"
+PORT, PLACE = 7850, "s3://bucket/weekly"
+URL = f"http://{HOST}:{PORT}"
 ENV = {
     "AWS_ACCESS_KEY_ID": "mock",
     "AWS_SECRET_ACCESS_KEY": "mock",
@@ -74,9 +73,7 @@ def command(*arguments):
 
 
 def case():
-    threading.Thread(
-        target=ThreadingHTTPServer(("127.0.0.1", PORT), Store).serve_forever, daemon=True
-    ).start()
+    threading.Thread(target=ThreadingHTTPServer((HOST, PORT), Store).serve_forever, daemon=True).start()
     old = Cluster()
     old.load([{"id": "public"}, {"id": "sealed"}])
     made = command("backup", "create", PLACE, "--join", old.join)

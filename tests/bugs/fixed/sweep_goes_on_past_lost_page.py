@@ -5,6 +5,7 @@ No audit log is imported. With --control the caller gives up, and the cluster sw
 import shutil
 import time
 
+from commands import adopt, force_recovery
 from sealing_lib import wait_for
 from tools_lib import CONTROL, Cluster, main
 
@@ -24,9 +25,10 @@ def case():
         shutil.rmtree(node.data)
     survivor.start(), peer.start()
     cluster.join = survivor.address
-    cluster.admin("admin", "force-recovery", "--accept-data-loss", quiet=True)
+    force_recovery(survivor, witness)
     for node in *lost, witness:
         node.start()
+    adopt(survivor, witness)
     end = time.monotonic() + 30
     while page["cursor"] and not CONTROL and time.monotonic() < end:
         code, answer = cluster.call("POST", "/v1/seal-orders", order | {"cursor": page["cursor"]})

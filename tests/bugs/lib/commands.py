@@ -58,3 +58,12 @@ def adopt(survivor, *late):
         return all(node.address in "".join(said) for node in late)
 
     assert until(has_named_all, 40, 0.5), said
+
+
+def start_spare(cluster):
+    """A shard with no partition. It answers for the fence while a voter and the other shards are down."""
+    spare = nodes.Node("shard", "spare", cluster.folder)
+    spare.join = cluster.join
+    cluster.nodes.append(spare)
+    spare.start()
+    assert until(lambda: spare.address in str(cluster.must("GET", "/v1/status")["nodes"]), 60)

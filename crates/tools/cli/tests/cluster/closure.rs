@@ -151,10 +151,10 @@ async fn after_a_forced_recovery_an_inherited_receipt_withholds_what_the_cluster
 #[tokio::test]
 async fn a_wait_for_an_erasure_fails_if_a_forced_recovery_loses_it() {
     let settings =
-        tidemark_wire::map::Settings { retention_ms: 1000, partitions: 1, replicas: 1, ..SETTINGS };
+        tidemark_wire::map::Settings { retention_ms: 1000, partitions: 2, replicas: 1, ..SETTINGS };
     let mut cluster = Cluster::start_with(settings, |_| {}).await;
     run(&cluster, &["erase", "--wait", "--yes"]).await;
-    // Without its shard, the second erasure can't finish.
+    // Without one partition's shard, the second erasure can't finish. The other's answers for the fence.
     for name in ["shard-1", "log-1"] {
         cluster.node(name).kill().await;
     }
@@ -174,7 +174,9 @@ async fn a_wait_for_an_erasure_fails_if_a_forced_recovery_loses_it() {
         cluster.node(name).kill().await;
     }
     cluster.node("log-1").start().unwrap();
-    force_recovery(&mut cluster).await;
+    let [survivor, off] = ["log-1", "shard-1"].map(|name| cluster.node(name).plan.address.clone());
+    run(&cluster, &["admin", "force-recovery", "--accept-data-loss", "--join", &survivor, "--without", &off])
+        .await;
     let complaint = erase.await.unwrap().unwrap_err();
     assert!(complaint.contains("has lost erasure 2"), "{complaint}");
 }
