@@ -1,11 +1,11 @@
 """Measures how exactly subsections, amounts and sections are found in real opinions.
 
     git clone --bare https://github.com/brianwc/bulk_scotus
-    python benchmarks/whole_numbers.py target/release/tidemark bulk_scotus.git --part 3
+    python benchmarks/whole_numbers.py target/release/tidemark bulk_scotus.git --part 4
 
 It loads one sixth of the opinions into a cluster, draws queries from their texts, and lists every hit.
 Regular expressions say which opinions have what was asked for. They share no code with Tidemark. The rules
-for words were tuned on part 0.
+for words were tuned on parts 0 and 3.
 
 An opinion is *true* if it has the form as the query writes it. A hit is *wrong* if it has neither that form
 nor another that means the same, such as `$1,000.00`, or `§ 8(a)(1) and (3)` for `§ 8(a)(3)`. *Unlike* counts

@@ -24,7 +24,7 @@ The two are apart because some signs have two readings. The `4` of `at 113.4 The
 
 The query goes through the same reader as a filing, and demands only marks that its own words got. So no table says what each form of query needs.
 
-Marks are stored as they were, as the positions of reserved words. Nearly all follow from a word's gap, so a gap's code can carry them. There are 23 now, so the code's table needs 32 bits for them.
+Marks are stored as they were, as the positions of reserved words. Nearly all follow from a word's gap, so a gap's code can carry them. There are 24 now, so the code's table needs 32 bits for them.
 
 ## Choices that could go either way
 

@@ -29,6 +29,7 @@ pub(super) fn demand(query: &str, words: &[Written<'_>], at: usize) -> Demand {
         (Mark::Thousands, at > 0),
         (Mark::Decimal, at > 0 || word.gap.ends_with('.')),
         (Mark::Dashed, at > 0 && own(Mark::Continues)),
+        (Mark::Colon, at > 0 && own(Mark::Continues)),
         (Mark::Enclosed, is_subsection && !may_be_call),
         (Mark::Money, word.gap.contains('$')),
         (Mark::Percent, percent_end(query, word.place.end).is_some()),

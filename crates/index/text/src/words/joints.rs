@@ -238,13 +238,17 @@ impl Joints {
             }
             "." => Marks::when(in_section && is_wrapped, Mark::Decimal),
             "/" => Marks::when(is_tight && !in_section && is_fraction(text, previous, word), Mark::Continues),
-            ":" if is_tight => signed(Mark::Dashed, in_section),
+            ":" if is_tight => signed(Mark::Colon, in_section),
             _ if sign.trim_start().strip_prefix(DASHES) == Some("") => {
                 let is_range = previous.end == self.range_dash || marks.has(Mark::LaterSection);
                 // A range of pages has no subsection, as `Rule 10b-5(a)` does.
                 let has_subsection =
                     matches!(text.as_bytes()[word.end..], [b'(', ..] | [b' ', b'(', _, b')', ..]);
-                let is_part = if in_section { is_tight || is_wrapped } else { has_subsection };
+                let is_part = if in_section {
+                    is_tight || is_wrapped || self.section.start < previous.start
+                } else {
+                    has_subsection
+                };
                 signed(Mark::Dashed, is_part && !is_range && !sign.starts_with(' '))
             }
             // `§ 1.401(a)-1` is one section, but `§§ 8(a)-10` is a range.

@@ -37,8 +37,10 @@ pub enum Mark {
     Parted,
     /// It is digits after a number's point, as the `5` of `14.5` is.
     Decimal,
-    /// A dash or a colon links it to a number, as in `20-54`, `384-b` and `2C:11`.
+    /// A dash links it to a number, as in `20-54` and `384-b`.
     Dashed,
+    /// A colon does, as in `2C:11`.
+    Colon,
     /// It surely goes on with the number before it, so no match of a number begins at it or ends before it.
     Continues,
     /// It is a label in parentheses, as the `a` of `10(a)` is.
@@ -73,7 +75,7 @@ impl List {
 }
 
 impl Mark {
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::Sentence,
         Self::Paragraph,
         Self::Aside,
@@ -91,6 +93,7 @@ impl Mark {
         Self::Parted,
         Self::Decimal,
         Self::Dashed,
+        Self::Colon,
         Self::Continues,
         Self::Enclosed,
         Self::Money,
