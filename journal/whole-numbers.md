@@ -54,3 +54,37 @@ A word can have only one pair of readings, so `[q]uali-` `fied` could not have t
 That reading finds more, and the warning `two_readings` comes with either.
 
 `ju(brennan) NOT privacy` was refused because a filing with no word of the query has no score. It is now listed, as a field alone is. A receipt must know that, since a list's cursor names a filing.
+
+## Figures
+
+[`benchmarks/whole_numbers.py`](../benchmarks/whole_numbers.py) judges a real cluster's hits by regular expressions. The rules and those expressions were tuned on part 0 of the Supreme Court's opinions.
+These are the figures of part 3, with 4,821 opinions and about 150 queries of each kind, before anyone had looked at it.
+
+| Kind | Hits in 0.5.0 | Wrong | Hits now | Wrong | Not as the query writes it | Missed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `§ 10(a)` | 4,634 | 69% | 1,358 | 0.29% | 2.2% | 0.08% |
+| `§ 8(a)(3)` | 566 | 9.9% | 511 | 0.20% | 3.7% | 0 |
+| `"$1,000"` | 42,365 | 93% | 3,135 | 0.13% | 4.8% | 0 |
+| `"1,000"`, `"2.5"` | 5,037 | 38% | 3,116 | 0.10% | 1.7% | 0.07% |
+| `"5 percent"` | 352 | 16% | 297 | 0.34% | 3.0% | 0 |
+| `§ 20-54` | 421 | 32% | 279 | 1.08% | 6.1% | 0 |
+
+A hit that is not wrong, and not as the query writes it, has a form such as `$1,000.00`, `1,000 dollars` or `§ 8(a)(1) and (3)`.
+The last row's wrong hits led to a further change: a colon had the dash's mark, so `§ 1-7` found a treatise's `§ 1:7`.
+
+Tuning showed one wrong guess: that a header ends a citation. In `Pp. 6-10.`, a header and `(b)`, phrases pass over the header, so the stop before it must be remembered.
+
+### Cost
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| Instructions in the text and keyword crates, to build and merge a short filing (Cachegrind) | 51,800 | 55,100 |
+| Segments of 200,000 short filings | 160.13 MB | 160.35 MB |
+| µs a search: words | 177, 212 | 186, 249 |
+| Connectors | 237, 302 | 299, 327 |
+| Phrases | 79, 118 | 82, 124 |
+| Citations | 86, 117 | 89, 146 |
+| Quotations | 63, 99 | 62, 70 |
+
+Searches are the least and the median of nine alternate runs of the keyword benchmark, on those 200,000 filings. The machine was saturated, and plain words, whose code is unchanged, moved by 17%. So these show only that nothing doubled.
+Citations are probably a little dearer, as a federal one looks up more words and marks. Cachegrind could not count searches: the benchmark crashes under it when it first reads the clock.
