@@ -5,7 +5,7 @@ With --control the surviving nodes see the deletes."""
 import shutil
 import time
 
-from commands import adopt, force_recovery
+from commands import force_recovery
 from sealing_lib import wait_for
 from tools_lib import CONTROL, Cluster, main
 
@@ -29,7 +29,6 @@ def case():
     for node in *lost, witness:
         shutil.rmtree(node.data)
         node.start()
-    adopt(survivor, witness)
     for step in ("seals", "import", "--audit-log", gateway.log), ("open",):
         assert wait_for(lambda step=step: cluster.client(*step, check=False, quiet=True).returncode == 0, 30)
     ids = [hit["id"] for hit in page["hits"]]

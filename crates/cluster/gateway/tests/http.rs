@@ -120,7 +120,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
                 | "open_receipt" | "field_roles" => [true, false, false, true],
                 "write" | "remove_writer" => [false, true, false, true],
                 "missing" => [true, true, false, true],
-                "status" | "metrics" => [true; 4],
+                "status" | "metrics" | "merge_sessions" => [true; 4],
                 _ => [false, false, false, true],
             };
             let line = format!(
@@ -142,7 +142,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
             routes += 1;
         }
     }
-    assert_eq!(routes, 40);
+    assert_eq!(routes, 38);
 }
 
 #[tokio::test]

@@ -377,7 +377,8 @@ async fn a_node_finds_its_cluster_after_all_its_seeds_have_been_drained() {
 async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map() {
     let mut cluster = Cluster::running().await;
     let old_disk = cluster.bed.disk("log1:1").snapshot();
-    for name in ["shard3:1", "shard4:1", "shard5:1", "shard6:1", "shard7:1"] {
+    let off = ["shard3:1", "shard4:1", "shard5:1", "shard6:1", "shard7:1"];
+    for name in off {
         cluster.start(name).await.unwrap();
         cluster.joined(name).await.unwrap();
         cluster.bed.crash(name);
@@ -387,7 +388,9 @@ async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map
     cluster.start("log1:1").await.unwrap();
     let env = cluster.bed.env("operator:1");
     let (operator, deadline) = (Rpc::new(env.clone()), Instant::now() + seconds(20));
-    tidemark_map::force_recovery(&env, &operator, &["log1:1".into()], &[], deadline).await.unwrap();
+    tidemark_map::force_recovery(&env, &operator, &["log1:1".into()], &off.map(Into::into), deadline)
+        .await
+        .unwrap();
     cluster
         .until(20, |map| voters(map) == ["log1:1"] && states(map) == "ready ready down down ready ready")
         .await;

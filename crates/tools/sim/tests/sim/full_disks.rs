@@ -421,6 +421,8 @@ async fn lone_replica_in_the_swap(more_filings: usize) -> (Arc<Cluster>, Client,
     begin_erasure(&client).await;
     let (shard, is_without_it) = cut_power_in_the_swap(&cluster, CHANGES_TO_REMOVE_THE_OLD_FILE).await;
     assert!(is_without_it);
+    // With the only shard down, the fence lets an emptied voter in only on an operator's word.
+    cluster.keep_adopting(&cluster.with_role(Role::Log));
     (cluster, client, shard)
 }
 

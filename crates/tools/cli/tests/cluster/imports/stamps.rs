@@ -125,7 +125,7 @@ async fn an_import_saves_all_and_then_fails_for_a_withheld_filing() {
     desk.write("a.jsonl", ["24-CV-7", "24-cv-8"].map(|id| json!({"id": id, "text": "order", "docket": id})));
     for _ in 0..2 {
         let said = desk.run(&cluster, "import a.jsonl").await.unwrap_err();
-        assert_says(&said, &["1 filing may be sealed", "24-CV-7"]);
+        assert_says(&said, &["1 filing will be withheld", "24-CV-7"]);
     }
     assert_eq!(text_of(&cluster, "24-cv-8").await, "order");
 }

@@ -241,6 +241,9 @@ async fn an_import_leaves_no_withheld_vectors_in_a_redaction() {
     desk.run(&cluster, RULE).await.unwrap();
 
     let refused = desk.run(&cluster, "import public.jsonl --revision 2 --redact").await.unwrap_err();
+    assert_says(&refused, &["would not remove any text"]);
+    desk.write("vector.jsonl", [json!({"id": "a", "vector": [0, 1, 0, 0]})]);
+    let refused = desk.run(&cluster, "import vector.jsonl --revision 2 --redact").await.unwrap_err();
     assert_says(&refused, &["would not remove any vectors"]);
     let said = desk.run(&cluster, "import public.jsonl --revision 3 --blank-vectors").await.unwrap_err();
     assert_says(&said, &["everything is saved", "withheld"]);
