@@ -86,6 +86,16 @@ def test_a_list_goes_on_as_it_began_whichever_pages_are_counted(client, is_first
     assert (first.total or rest.total, len(whole.hits) > 4) == (4, not is_first_counted)
 
 
+@pytest.mark.parametrize("asked", [{"total": True}, {"since": "0.0.0"}])
+def test_an_order_on_the_named_ones_page_does_not_cite_it(url, client, asked):
+    orders = [
+        filing(it, "400 U.S. 901. Denied.", citation="400 U.S. 901") for it in ("Ash v. Elm", "Oak v. Yew")
+    ]
+    load(url, [*orders, filing("citing", "Certiorari denied, 400 U.S. 901.")])
+    page = client.search("Ash v. Elm", ranking="legal", **asked)
+    assert (sorted(ids([page])), page.total or 2) == (["Ash v. Elm", "citing"], 2)
+
+
 def test_a_named_case_that_comes_late_brings_those_that_cite_it(url, client):
     load(url, [filing("brief", "See 392 U.S. 1."), filing("noise", "Terry v. Adams, in Ohio")])
     first = client.search("Terry v. Ohio", ranking="legal", since="0.0.0")

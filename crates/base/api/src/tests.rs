@@ -146,3 +146,19 @@ fn responses_may_gain_keys_and_codes() {
     assert_eq!(body.error.code, ErrorCode::Unknown);
     assert_eq!(ErrorCode::TooStale.to_string(), "too_stale");
 }
+
+#[test]
+fn a_passage_in_a_receipt_keeps_just_the_keys_that_it_had() {
+    let earlier = json!({"text": "So.", "highlights": [], "start": 0, "end": 3, "page": 560});
+    let later = [
+        json!({}),
+        json!({"reporter": null, "part": null}),
+        json!({"reporter": "1 U.S. 1", "part": "dissent"}),
+    ];
+    for keys in later {
+        let mut kept = earlier.clone();
+        kept.as_object_mut().unwrap().extend(keys.as_object().unwrap().clone());
+        let passage: Passage = serde_json::from_value(kept.clone()).unwrap();
+        assert_eq!(serde_json::to_value(passage).unwrap(), kept);
+    }
+}

@@ -31,6 +31,8 @@ pub struct Since {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Further {
     pub keyword: Vec<KeywordStage>,
+    /// Those stages do not find these.
+    pub except: Vec<DocKey>,
     pub keys: Vec<DocKey>,
 }
 

@@ -5,7 +5,7 @@ mod party;
 
 pub use naming::Naming;
 pub(crate) use naming::{Form, Spoken};
-pub(crate) use party::{Kind, Party, PartyWord, spellings_of};
+pub(crate) use party::{COMPANY_ENDINGS, Kind, Party, PartyWord, spellings_of};
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -86,6 +86,18 @@ fn a_name_matches_only_where_both_parties_stand_beside_a_versus() {
             "Board of Education v. Allen",
             "Brown v. Allen, No. 1",
         ),
+        ("Scotland County v. Hill", "Scotland County v. Hill", "Knox County v. Hill"),
+        (
+            "Timken Co. v. United States",
+            "Timken Roller Bearing Co. v. United States",
+            "Acme Co. v. United States",
+        ),
+        (
+            "Ohio v. Akron Park District",
+            "Ohio ex rel. Bryant v. Akron Park Dist.",
+            "Iowa ex rel. Bryant v. Akron",
+        ),
+        ("NLRB v. Rutter-Rex Mfg. Co.", "NLRB v. J. H. Rutter-Rex Mfg. Co.", "Rutter-Rex v. NLRB"),
         ("May v. Anderson", "May v. Anderson", "It may be so, as in Doe v. Anderson"),
         ("State v. Venn", "State v. Venn", "People v. Venn | State v. Doe"),
         ("In re Gault", "Application of Gault | Gault, supra", "In re Winship | Mr. Gault said so"),
@@ -107,6 +119,7 @@ fn a_full_citation_matches_its_citation_and_its_name_but_no_namesake() {
         &[
             ("Smith v. United States, 508 U.S. 223, 229 (1993)", matching, others),
             ("See Smith v. United States,508 U.S. 223", matching, others),
+            ("Smith v. United States, 508 U.S. 223, 228-229", matching, "Id., at 228-229"),
             ("Smith, 508 U.S. 223 (1993)", "See 508 U.S. 223", "Mr. Smith, in 1993"),
             (
                 "Roe v. Wade, 410 U.S. 113, 93 S. Ct. 705 (1973)",

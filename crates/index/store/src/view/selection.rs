@@ -204,11 +204,12 @@ impl Reader<'_> {
         found: &mut [FixedBitSet],
         stop: &dyn Fn() -> bool,
     ) -> Result<(), Stopped> {
+        let except = self.documents.table.find_all(further.except.iter().copied());
+        let except = Vec::from_iter(self.keyword_rows(except.into_iter().flatten()));
         for stage in &further.keyword {
-            found
-                .iter_mut()
-                .zip(self.with_text(among, stage, stop)?)
-                .for_each(|(found, more)| *found |= more);
+            let mut more = self.with_text(among, stage, stop)?;
+            except.iter().for_each(|&Location { segment, row }| more[segment].remove(row as usize));
+            found.iter_mut().zip(more).for_each(|(found, more)| *found |= more);
         }
         let ordinals = self.documents.table.find_all(further.keys.iter().copied());
         for Location { segment, row } in self.keyword_rows(ordinals.into_iter().flatten()) {

@@ -182,8 +182,8 @@ impl Naming {
 
     fn has_parties(&self) -> bool {
         match &self.form {
-            Form::Versus(first, second) => !first.0.is_empty() && !second.0.is_empty(),
-            Form::Matter(party) => !party.0.is_empty(),
+            Form::Versus(first, second) => !first.words.is_empty() && !second.words.is_empty(),
+            Form::Matter(party) => !party.words.is_empty(),
             Form::Title(_) => true,
         }
     }

@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 
 use foldhash::HashMap;
 
+pub(crate) const COMPANY_ENDINGS: &[&str] = &["co", "company", "corp", "corporation", "inc", "ltd", "llc"];
 /// `National Association for the Advancement of Colored People`.
 const MOST_WORDS_IN_A_SPELLING: usize = 8;
 /// In a shorter word, another letter makes another name: `Roe` and `Doe`.
@@ -96,7 +97,11 @@ impl PartyWord {
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Party(pub Vec<PartyWord>);
+pub(crate) struct Party {
+    /// Without links and endings, unless it has no others.
+    pub words: Vec<PartyWord>,
+    pub is_company: bool,
+}
 
 impl Party {
     /// `words` are folded. One with an apostrophe has a space there.
@@ -117,16 +122,16 @@ impl Party {
         } else {
             all.retain(|word| word.spellings[0] != "the");
         }
-        Self(all)
+        Self { words: all, is_company: words.iter().any(|word| COMPANY_ENDINGS.contains(word)) }
     }
 
     pub fn has(&self, kind: Kind) -> bool {
-        self.0.iter().any(|word| word.kind == kind)
+        self.words.iter().any(|word| word.kind == kind)
     }
 
     /// As `nra` is of `National Rifle Association`.
     pub fn initials(&self) -> Option<String> {
-        let words = self.0.iter().flat_map(|word| word.spellings[0].split(' ').filter(|it| it.len() > 1));
+        let words = self.words.iter().flat_map(|word| word.spellings[0].split(' ').filter(|it| it.len() > 1));
         Some(String::from_iter(words.filter_map(|word| word.chars().next()))).filter(|it| it.len() >= 3)
     }
 
@@ -136,14 +141,14 @@ impl Party {
     }
 
     fn is_within(&self, other: &Self) -> bool {
-        let words = self.0.iter().filter(|word| matches!(word.kind, Kind::Telling | Kind::Government));
+        let words = self.words.iter().filter(|word| matches!(word.kind, Kind::Telling | Kind::Government));
         let telling = Vec::from_iter(words.cloned());
-        let is_had = |own: &PartyWord| other.0.iter().any(|word| own.resembles(word));
-        let letters = self.0.iter().filter(|word| word.spellings[0].len() <= 2).count();
+        let is_had = |own: &PartyWord| other.words.iter().any(|word| own.resembles(word));
+        let letters = self.words.iter().filter(|word| word.spellings[0].len() <= 2).count();
         // Nothing tells who `B. & O. R. Co.` or `Same` is.
-        let is_unknown = letters > 1 || (telling.is_empty() && self.0.len() <= 1);
+        let is_unknown = letters > 1 || (telling.is_empty() && self.words.len() <= 1);
         is_unknown
-            || if telling.is_empty() { &self.0 } else { &telling }.iter().any(is_had)
+            || if telling.is_empty() { &self.words } else { &telling }.iter().any(is_had)
             || self.initials().is_some_and(|initials| is_had(&PartyWord::unlisted(&initials)))
     }
 }

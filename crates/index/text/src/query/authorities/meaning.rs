@@ -58,12 +58,18 @@ impl Meaning {
         if idle.is_empty() || (others.is_empty() && cases.is_empty()) {
             return None;
         }
+        let is_in_name = |at: usize| mentions.all_names().any(|name| name.place.contains(&at));
         let mut items = query.items_without(&query.idle_terms(text, &idle));
-        for citation in citations
-            .iter()
-            .filter(|it| mentions.all_names().any(|name| name.place.contains(&it.place.start)))
-        {
-            items.retain(|item| !matches!(item, Condition::Has(pattern) if *pattern == citation.pattern));
+        // The `No. 1` of a party and the pages `278-279` have the shape of a docket number.
+        let in_names = citations.iter().copied().filter(|it| is_in_name(it.place.start));
+        let details = tokens.iter().flat_map(|(_, token)| match token {
+            Token::Cited(cited) if cases.iter().any(|place| place.contains(&cited.place.start)) => {
+                &cited.others[..]
+            }
+            _ => &[],
+        });
+        for phrase in in_names.chain(details).filter(|phrase| query.groups.contains(&phrase.pattern)) {
+            items.retain(|item| !matches!(item, Condition::Has(pattern) if *pattern == phrase.pattern));
         }
         let mut meant = Query { binds: others.is_empty(), ..query.clone() };
         let mut patterns = NamePatterns::new(&mut meant.terms);

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use crate::{
     Connector, Naming, Pattern, Reach, Slot, Term, TermId,
     citations::VERSUS,
-    name::{Form, Kind, Party, PartyWord, spellings_of},
+    name::{COMPANY_ENDINGS, Form, Kind, Party, PartyWord, spellings_of},
 };
 
 /// Of a party, from the `v.` on. The patterns grow with the square of this.
@@ -19,7 +19,8 @@ const MOST_FILLERS: usize = 3;
 const WORDS_TO_ENDING: u32 = 5;
 /// A title may give a party's first names and office.
 const WORDS_TO_VERSUS_IN_TITLE: u32 = 12;
-const COMPANY_ENDINGS: &[&str] = &["co", "company", "corp", "corporation", "inc", "ltd", "llc"];
+/// As in `v. J. H. Rutter`. `v` is not among them.
+const INITIALS: &str = "a b c d e f g h i j k l m n o p q r s t u w x y z";
 const MATTERS: &[&str] = &["re", "ex parte", "matter of", "application of", "petition of"];
 /// After its one party, these show that a case is meant.
 const SHORT_FORMS: &[&str] = &["supra", "controls", "governs", "held", "holds", "doctrine"];
@@ -78,13 +79,19 @@ impl<'t> NamePatterns<'t> {
 
     /// For each way to write the party, its slots from the `v.` outwards.
     fn party(&mut self, party: &Party, is_first: bool, is_other_telling: bool) -> Vec<Vec<Slot>> {
-        let mut words = Vec::from_iter(&party.0);
+        let mut words = Vec::from_iter(&party.words);
         // Texts shorten `Board of Education of School District No. 1`, and keep its beginning.
         let beginning = (is_other_telling
             && words.len() > 2
             && !party.has(Kind::Telling)
             && words[0].kind == Kind::Common)
-            .then(|| self.party(&Party(party.0[..2].to_vec()), is_first, is_other_telling));
+            .then(|| {
+                self.party(
+                    &Party { words: party.words[..2].to_vec(), is_company: false },
+                    is_first,
+                    is_other_telling,
+                )
+            });
         if is_first {
             words.reverse();
         }
@@ -94,9 +101,12 @@ impl<'t> NamePatterns<'t> {
             (true, Kind::Government) => {
                 vec!["of america", "et al", "petitioner", "appellant", "appellee", "plaintiff"]
             }
-            (true, _) => spellings_of(&[Kind::Ending]),
+            (true, _) => spellings_of(&[Kind::Link, Kind::Ending]),
             // As in `v. New York City Dept. of Social Services`.
             (false, Kind::Common) => spellings_of(&[Kind::Link, Kind::Government]),
+            (false, Kind::Telling) => {
+                spellings_of(&[Kind::Link]).into_iter().chain(INITIALS.split(' ')).collect()
+            }
             (false, _) => spellings_of(&[Kind::Link]),
         };
         let near = vec![self.slot(&fillers, false); MOST_FILLERS];
@@ -115,7 +125,7 @@ impl<'t> NamePatterns<'t> {
     }
 
     fn telling_words(&mut self, party: &Party) -> Option<Pattern> {
-        let words = party.0.iter().filter(|word| word.kind == Kind::Telling);
+        let words = party.words.iter().filter(|word| word.kind == Kind::Telling);
         let spellings = Vec::from_iter(words.flat_map(|word| &word.spellings));
         (!spellings.is_empty()).then(|| self.any_of(&spellings))
     }
@@ -155,8 +165,17 @@ impl<'t> NamePatterns<'t> {
         };
         let sides = vec![Pattern::Either(firsts.collect()), seconds_after(std::slice::from_ref(&versus))];
         let mut all = vec![Pattern::Chain(sides, vec![within(1, true)])];
+        if is_second_telling && first.words[0].kind == Kind::Government {
+            // As in `Ohio ex rel. Bryant v. Akron`.
+            let relator = vec![self.slot(&first.words[0].spellings, true), self.slot(&["ex rel"], true)];
+            let sides = vec![Pattern::Spelled(relator), seconds_after(std::slice::from_ref(&versus))];
+            all.push(Pattern::Chain(sides, vec![within(WORDS_TO_ENDING, true)]));
+        }
         // A company is often named by its first word alone. But `Smith v. United States` is no company's case.
-        if let Some(telling) = self.telling_words(first).filter(|_| is_second_telling || first.0.len() > 1) {
+        if let Some(telling) = self
+            .telling_words(first)
+            .filter(|_| is_second_telling || first.words.len() > 1 || first.is_company)
+        {
             let ending = [self.slot(COMPANY_ENDINGS, true), versus];
             let sides = vec![telling.clone(), seconds_after(&ending)];
             all.push(Pattern::Chain(sides, vec![within(WORDS_TO_ENDING, true)]));
