@@ -219,9 +219,8 @@ def main() -> None:
     ]
     wrong_reporters = counts["with a wrong reporter"] / counts["with a reporter"]
     dissents = counts["from dissents, marked"] / counts["from dissents"]
-    print(
-        f"Wrong parts {wrong_parts:.2%}, wrong reporters {wrong_reporters:.2%}, dissents marked {dissents:.1%}"
-    )
+    print(f"Wrong parts {wrong_parts:.2%}, wrong reporters {wrong_reporters:.2%}")
+    print(f"Dissents marked {dissents:.1%}")
     sys.exit(wrong_parts >= 0.02 or wrong_reporters >= 0.02 or dissents < 0.7)
 
 

@@ -1,4 +1,4 @@
-"""A name or a citation means its case when it is counted, sorted or followed, and a wrong one gets a warning."""
+"""Counted, sorted or followed, a name or a citation means its case. A wrong one gets a warning."""
 
 import re
 import subprocess
