@@ -124,13 +124,17 @@ async fn replicas_that_stopped_at_different_points_of_a_resplit_give_the_bits_of
     let (mut old, _turn) = unpack(&archive("stored_resplit/8d80439")).await;
     let holds: Vec<Value> = record(&mut old);
     let new = Cluster::start().await;
+    let ids = holds[0]["puts"].as_array().unwrap().iter().map(|put| put["id"].as_str().unwrap().to_owned());
+    let filings = Vec::from_iter(ids.map(|id| Filing { id, ..Filing::ranked(0) }));
+    for filings in filings.chunks(5000) {
+        new.load_into(&INDEXES[1..], filings).await;
+    }
     let mut expected = Vec::new();
     for hold in &holds {
-        let mut session = Value::Null;
         for puts in hold["puts"].as_array().unwrap().chunks(5000) {
-            session = new.write("keyword", puts).await["session"].take();
+            new.write("keyword", puts).await;
         }
-        expected.push(answers(&new, &json!({"session": session})).await);
+        expected.push(answers(&new, &json!({"session": new.load(&[]).await})).await);
     }
     for stopped in ["shard-1", "shard-2"] {
         old.start_stopped().await;

@@ -1,9 +1,9 @@
-"""Stores a cluster of 0.3.0 whose two replicas stopped at different points of the resplit that 0.5.0 made of its words.
+"""Stores a cluster of 0.3.0 whose two replicas stopped at different points of 0.5.0's resplit.
 
     TIDEMARK=PROGRAM_OF_0.3.0 PYTHONPATH=tests/bugs/lib python THIS_FILE PROGRAM_OF_0.5.0 ARCHIVE.tar.zst
 
-`shard-1` has been through the whole resplit, and `shard-2` through a part. `record.json` has the holds from before,
-during and after it, each with the puts that it sees.
+`shard-1` has been through the whole resplit, and `shard-2` through a part. `record.json` has the
+holds from before, during and after it, each with the puts that it sees.
 """
 
 import json
@@ -65,6 +65,7 @@ def main(later_program: str, archive: str) -> None:
     def left() -> int:
         return int(cluster.must("GET", "/v1/status")["documents_to_resplit"])
 
+    cluster.load([{"id": f"f{number}"} for number in range(FILINGS)], ("dense", "token"))
     put(range(FILINGS // 2), 1)
     put(range(FILINGS // 2, FILINGS), 1)
     hold()
@@ -99,7 +100,7 @@ def main(later_program: str, archive: str) -> None:
     }
     (root / "cluster.json").write_text(json.dumps(layout, indent=2))
     files = [
-        it for it in sorted(root.rglob("*")) if it.is_file() and it.parent != root or it.suffix == ".json"
+        it for it in sorted(root.rglob("*")) if (it.is_file() and it.parent != root) or it.suffix == ".json"
     ]
     with tarfile.open(root / "all.tar", "w") as tar:
         for path in files:
