@@ -5,35 +5,34 @@ use std::time::Duration;
 use tidemark_core::Index;
 use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError};
-use tokio::{sync::watch, time::sleep};
+use tidemark_wire::shard::Migration;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::shard::Shard;
 
 /// Between two notes of the progress.
 const PAUSE: Duration = Duration::from_millis(250);
-/// One in this many notes goes to the log too.
-const LOGGED_ONE_IN: u32 = 40;
+const LOG_PAUSE: Duration = Duration::from_secs(10);
 
 pub(super) async fn migrate(shard: &Shard, config: StoreConfig) -> Result<(), StoreError> {
     let (disk, memory_bytes) = (shard.env.disk(), shard.config.memory_bytes);
-    let (report, mut progress) = watch::channel(None);
+    let (report, progress) = watch::channel(None);
     let job = move || Store::migrate(&disk, &config, memory_bytes, &|it| _ = report.send(Some(it)));
     let show = async {
-        let mut notes = 0;
-        while progress.changed().await.is_ok() {
-            let Some(migration) = *progress.borrow_and_update() else { continue };
-            shard.health.set_migration(Some(migration));
-            if notes % LOGGED_ONE_IN == 0 {
-                tracing::info!(
-                    migration.rows_left,
-                    migration.rows,
-                    "rebuilding the keyword index from its stored text"
-                );
-            }
-            notes += 1;
+        let mut next_log = Instant::now();
+        loop {
             sleep(PAUSE).await;
+            let Some(migration) = *progress.borrow() else { continue };
+            shard.health.set_migration(Some(migration));
+            if Instant::now() >= next_log {
+                let Migration { rows_left, rows, .. } = migration;
+                tracing::info!(rows_left, rows, "rebuilding the keyword index from its stored text");
+                next_log = Instant::now() + LOG_PAUSE;
+            }
         }
-        std::future::pending().await
     };
     let outcome = tokio::select! {
         biased;
@@ -44,7 +43,7 @@ pub(super) async fn migrate(shard: &Shard, config: StoreConfig) -> Result<(), St
     // A shard that waits for room goes on saying so.
     shard.health.set_migration(last.filter(|it| it.lacking_bytes > 0));
     if let (Ok(()), Some(migration)) = (&outcome, last) {
-        tracing::info!(migration.rows, "rebuilt the keyword index");
+        tracing::info!(rows = migration.rows, "rebuilt the keyword index");
     }
     outcome
 }
