@@ -28,7 +28,7 @@ def case():
             for id in ids:
                 c.write("keyword", [c.put("keyword", id, 3, "corrected", {"docket": "public"})])
             sending.result() if sending else send()
-        c.release("--all", quiet=True)
+        c.release(*ids, quiet=True)
         read = {"ids": ids, "session": c.write("keyword", [])["session"]}
         documents = c.must("POST", "/v1/indexes/keyword/read", read)["documents"]
         if lost := [it for it in documents if it.get("text") != "corrected"]:

@@ -153,12 +153,9 @@ async fn sealing_a_docket_covers_filings_that_are_unapplied_or_that_other_indexe
     left.sort();
     assert_eq!(left, names(4500..4503));
 
-    for line in [
-        "seal --where docket=1138 --through 1",
-        "seal --filter {} --forever",
-        "seal filing-4500",
-        "seal --forever",
-    ] {
+    let said = desk.run(&cluster, "seal --where docket=1139 --through 1").await.unwrap();
+    assert_says(&said, &["no unsealed filing matches"]);
+    for line in ["seal --filter {} --forever", "seal filing-4500", "seal --forever"] {
         assert!(desk.run(&cluster, line).await.is_err(), "{line}");
     }
     assert_says(

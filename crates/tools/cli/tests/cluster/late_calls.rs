@@ -379,12 +379,16 @@ async fn a_late_stamped_draft_that_matches_a_rule_seals_no_correction() {
     let stamp = cluster.write("keyword", json!([])).await["commit"].take();
     cluster.write("keyword", put("right")).await;
     let late = cluster.try_write("keyword", json!({"ops": put("wrong"), "stamp": stamp})).await.unwrap();
-    let read = cluster.read("keyword", json!({"ids": ["a"], "session": late["session"]})).await;
+    assert_eq!((&late["superseded"], &late["withheld"][0]["id"]), (&json!(["a"]), &json!("a")));
+    let looks = [cluster.get("/v1/doubts").await.unwrap()["filings"][0]["look"].take()];
+    let release = json!({"finding": "public", "whole": true, "looks": looks});
+    let session = cluster.post("/v1/doubts/settle", release).await.unwrap()["session"].take();
+    let read = cluster.read("keyword", json!({"ids": ["a"], "session": session})).await;
     assert_eq!(read["documents"][0]["text"], "right");
 }
 
 #[tokio::test]
-async fn a_held_up_batch_is_refused_if_a_veil_made_meanwhile_would_hide_it() {
+async fn a_held_up_batch_is_refused_if_a_withheld_put_has_replaced_its_revision_meanwhile() {
     let cluster = Cluster::start().await;
     cluster.post("/v1/seal-rules", json!({"filter": {"docket": "wrong"}})).await.unwrap();
     let put = |docket| json!([{"op": "put", "id": "a", "revision": 1, "text": docket, "fields": {"docket": docket}}]);
