@@ -201,7 +201,7 @@ impl Naming {
             && (first.raw == "The" || ["Case", "Cases"].contains(&last.raw));
         let told = &words[usize::from(first.raw == "The" && words.len() > 2)..];
         let form = Form::Title(told.iter().map(|word| word.text.clone()).collect());
-        is_title.then(|| Self { form, place: first.place.start..end })
+        is_title.then_some(Self { form, place: first.place.start..end })
     }
 
     /// Whether a case with this title may be the one that is named.
