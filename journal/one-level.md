@@ -28,6 +28,24 @@ disk is not. If both are short, memory is not bounded by more than the largest f
 
 A text that made the new splitter panic would stop the migration. Indexing it with no words was considered and refused: a stop loses nothing, and a silent miss is a wrong answer.
 
+### What it costs
+
+Version 0.5.0 made a shard of 2.1 million keyword rows, each 400 to 800 characters of a real opinion, with three fields. They lay in 21 files of 1,793 MiB, the largest of 178 MiB.
+The migration ran in a development build, on 32 cores that other work kept at a load of 106 to 133.
+
+| | Measured | For ten million, in proportion |
+| --- | --- | --- |
+| Time | 42 s | 200 s |
+| CPU | 71 s | 340 s |
+| Most memory that can't be paged out | 433 MiB | It grows with the largest file |
+| Most disk | 1,928 MiB | One more file |
+| Size afterwards | 1,795 MiB | |
+
+It used only 1.7 cores on average, since each file's last merge has one thread, and files go one at a time to bound the disk. Even one core would be within ten minutes, so files were not overlapped.
+A first run of the same size took 289 s at a load of about 180, while other tests had priority; in proportion that is 23 minutes. Files of gigabytes, which have some hundred parts, were not measured.
+
+That first run also logged only three times, because the log counted finished parts. It now goes by the clock.
+
 ## Old resplits are ignored
 
 Replicas of 0.5.0 may have stopped on either side of a directive to resplit. One has a row that died and was born again, and the other never will. After the migration both lives
