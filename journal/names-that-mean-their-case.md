@@ -33,7 +33,7 @@ Reading the first run's worst cases showed two faults that no made-up test had:
   One gap remains in a chain: such a filing that also cites another namesake, without its name, begins to match unlisted if the order on its page is sealed.
 - The pages `278-279` have a docket number's shape, and matched by themselves.
 
-An `&` that is read as AND keeps that reading, with its warning. Requiring the name as well was tried and undone: `understood` then has an operator, and gave another count when it was sent again.
+An `&` that is read as AND keeps that reading. One such name, `Washington, Alexandria & Georgetown Steam Packet Co. v. Sickles`, is 6,086 of the 11,482. Requiring the name as well was tried and undone: `understood` then has an operator, and gave another count when it was sent again.
 
 ## Questions
 
