@@ -113,7 +113,13 @@ impl Client {
     /// Lifts a rule or an old seal. It releases nothing.
     pub async fn lift_seal_rule(&self, id: &str) -> Result<Lifted, Error> {
         let stood = self.seal_rule_list().await?.find(id);
-        match self.delete_bounded(Index::Keyword, format!("/v1/seal-rules/{}", escaped(id))).await {
+        let path = format!("/v1/seal-rules/{}", escaped(id));
+        // A filter can't be read through an untagged enum, so the id says which kind the answer is.
+        let lifted = match id.to_ascii_lowercase().ends_with("-old") {
+            true => self.delete_bounded(Index::Keyword, path).await.map(Lifted::OldSeal),
+            false => self.delete_bounded(Index::Keyword, path).await.map(Lifted::Rule),
+        };
+        match lifted {
             // An attempt that went unanswered may have lifted it.
             Err(error) if error.code() == Some(ErrorCode::NotFound) => stood.ok_or(error),
             outcome => outcome,

@@ -18,6 +18,9 @@ use super::{
 /// A message names no more filings than this.
 const MOST_NAMED: usize = 20;
 
+const UNLISTED_DRAFTS: &str = "Warning: this seals only the filings that are listed. Where a later revision has been released or is \
+    shown, the earlier ones stay withheld but are not sealed. Seal those with `tidemark seal ID --through N`.";
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("finding").required(true))]
 #[command(group = clap::ArgGroup::new("filings").required(true))]
@@ -164,6 +167,9 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
         file.keep(&listed);
     }
     format.print(&report, |it| it.describe(decision))?;
+    if args.sealed && args.ids.is_empty() {
+        note(UNLISTED_DRAFTS);
+    }
     report.check()
 }
 

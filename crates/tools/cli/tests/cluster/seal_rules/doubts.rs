@@ -49,7 +49,8 @@ async fn a_late_lift_without_a_bound_leaves_the_rule_that_was_made_again() {
         }
         let id = cluster.client.seal_rules().await.unwrap().remove(0).id;
         assert_eq!(made["rule"]["id"], id);
-        desk.run(&cluster, &format!("seals lift {id}")).await.unwrap();
+        let said = desk.run(&cluster, &format!("seals lift {id}")).await.unwrap();
+        assert!(said.contains(&format!("Lifted rule {id}")), "{said}");
         lifted.push(id);
     }
     assert_eq!(cluster.client.seal_rules().await.unwrap(), []);
