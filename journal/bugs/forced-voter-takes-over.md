@@ -11,7 +11,7 @@ A true voter that restarted set its log aside. Seals that the two had confirmed 
 While a log node that was left out is unaccounted for, the forced log's leader answers a gateway only on an operator's word. The same goes for a shard or log node that knew the old log to work after the recovery.
 
 At first, shards and log nodes were judged by wall clocks alone. With the forced node's ahead they followed, and then so did the gateways.
-Now they also wait until a gateway follows, which takes an operator's word and no clock. After that the clocks still decide, which is an open bug. The last test in `one_log::mistakes` shows it.
+Now they also wait until a gateway follows, which takes an operator's word and no clock. After that the clocks still decided, until [the fence](../the-fence.md) replaced all of this. The last test in `one_log::mistakes` showed it.
 Waiting for all gateways was tried. A tester showed that one dead gateway then kept out a shard with the last record of a delete, while another gateway showed the filing (`tests/bugs/fixed/late_witness_waits_beside_dead_gateway.py`).
 
 **Test.** `one_log::mistakes` in the simulation.

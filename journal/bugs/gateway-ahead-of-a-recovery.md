@@ -1,6 +1,6 @@
 # A gateway needs a restart if a recovery resumes below the commits that it saw
 
-This bug is open.
+This bug is fixed.
 
 **Found by** a model, while it fixed repeated recoveries.
 
@@ -8,6 +8,6 @@ This bug is open.
 
 **Cause.** Nobody told the third recovery how far the numbers had gone. So the log will use numbers again that the gateway has seen with other commits.
 
-**Why it stays.** The gateway's history, watermarks, caches and running requests all go by commit numbers, and would have to be dropped in one step. A restart is that step, and no other was built.
+**Fix.** The gateway's history, watermarks and caches all go by commit numbers. So it starts a new set of them whenever it follows another era, as a restart would.
 
-**Test.** `strays::a_running_gateway_follows_a_third_recovery_that_was_forced_before_it_called` is expected to fail.
+**Test.** `strays::a_running_gateway_follows_a_third_recovery_that_was_forced_before_it_called`.

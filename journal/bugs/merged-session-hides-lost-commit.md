@@ -8,8 +8,10 @@
 
 **Fix.** Numbers jump wherever commits may be lost. The Python client keeps a number that a merge has jumped past, and names it once by itself before its next search, read or write of that index.
 
+Other programs send a list to `POST /v1/sessions/merge`, which checks each. The docs no longer advise taking the larger numbers, and the console takes a session only from a call that carried its own.
+
 **What no fix can cover.** A program that merges by itself sends the very bytes of the later session, which the cluster must accept. A longer form of session would not help a program that takes the larger of three numbers.
 
-**Test.** `test_sessions.py`. `old_disks::a_session_with_a_lost_commit_is_refused_after_a_merge_too` shows the rest, and is expected to fail.
+**Test.** `test_sessions.py`. `old_disks::a_session_with_a_lost_commit_is_refused_after_a_merge_too` tests the route.
 
 **Cost.** One more request for each index after a jump, or after about two idle hours. One jump in a million after old disks is too short to be noticed.

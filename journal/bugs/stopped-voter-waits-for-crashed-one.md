@@ -1,6 +1,6 @@
 # A voter that was stopped cleanly waits for one that has crashed since
 
-This bug is open. A fix was built, lost writes, and was undone.
+This is a limit, and the promise now says so. A fix was built, lost writes, and was undone.
 
 **Found by** a tester (a model). Another broke the fix.
 
@@ -15,4 +15,4 @@ This bug is open. A fix was built, lost writes, and was undone.
 Telling the shards would not close this. They may be out of reach along with C, and `trust-disks` exists for when a site is. C, those shards and A's old disk then get the same messages as if B had merely crashed.
 So waiting for B is the only safe rule.
 
-**Test.** `tests/bugs/open/stopped_voter_waits_for_crashed_one.py` is expected to fail. `one_log::a_farewell_is_void_once_its_voter_has_gone_on_by_an_operators_word` plays the loss.
+**Test.** `tests/bugs/fixed/stopped_voter_waits_for_crashed_one.py` requires the wait, and then recovery by `trust-disks`. `one_log::a_farewell_is_void_once_its_voter_has_gone_on_by_an_operators_word` plays the loss.

@@ -104,7 +104,9 @@ impl Shared {
         if self.era.followed.get() != was {
             return false;
         }
-        if saved.era != Some(era) && notes::save(&self.env, notes::ERA, era).await {
+        // An assumed era waits until the shard is ready, so that one which refuses its folder leaves it unchanged.
+        let can_wait = was == Some(era) && self.me.role == Role::Shard && !self.report.lock().ready;
+        if saved.era != Some(era) && !can_wait && notes::save(&self.env, notes::ERA, era).await {
             saved.era = Some(era);
         }
         self.change_era(era);
@@ -222,7 +224,7 @@ async fn note_shards(shared: &Shared, map: &ClusterMap) -> bool {
         return false;
     }
     let mut saved = shared.era.saved.lock().await;
-    if shared.era.followed.get() != Some(era) {
+    if saved.era != Some(era) {
         return false;
     }
     let mut next = saved.shards.clone().unwrap_or_default();

@@ -84,6 +84,8 @@ async fn the_disks_of_draining_voters_can_be_replaced_in_turn() {
     let shards = cluster.with_role(Role::Shard);
     shards.iter().for_each(|shard| cluster.kill(shard));
     let session = write(&client, Index::Keyword, filings::put(Index::Keyword, 100, 1)).await.unwrap();
+    // With no shard up, the fence lets an emptied voter in only on an operator's word.
+    cluster.keep_adopting(&logs);
     for log in logs.iter().rev() {
         replace_disk(&cluster, log);
         within(seconds(20), async || cluster.is_ready(log).then_some(()).ok_or("not ready")).await.unwrap();
