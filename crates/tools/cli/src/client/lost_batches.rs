@@ -49,7 +49,7 @@ fn describe_given_up(GiveUpResponse { batches, deliver_from }: &GiveUpResponse) 
     };
     format!(
         "{}\n\nThese batches are given up. No delete was lost, but the cluster is closed to searches.\n\
-         1. Run `tidemark seals confirm`.\n\
+         1. Check `tidemark seals rules`.\n\
          2. Have the writers deliver again from before {deliver_from}, and run `tidemark staleness accept-loss` once they all have.\n\
          3. Run `tidemark open`. Until then /readyz fails, so name a gateway directly, not a load balancer.\n\
          The runbook \"A batch is lost\" has the details.",

@@ -51,8 +51,8 @@ pub enum Command {
         /// Confirms that writes which only the lost nodes had are gone, deletes among them
         #[arg(long)]
         accept_data_loss: bool,
-        /// The shards that are switched off, joined by commas. Every other must answer. One that is named here and runs all
-        /// the same could let the lost log nodes confirm writes
+        /// The shards that are switched off, joined by commas. Every other must answer. Keep them off while the lost log
+        /// nodes may run, or they make a second cluster with those
         #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = link::address)]
         without: Vec<Address>,
         #[command(flatten)]
@@ -113,7 +113,7 @@ pub async fn run(command: Command) -> Result<()> {
             print(format!(
                 "The surviving log nodes now make up the cluster. It may have lost seals, so it is closed to searches.\n\
                  1. With the writers stopped, repeat the deletes and lifts since {seals}. {WHOLE_AUDIT_LOG}\n\
-                 2. Check `tidemark seals rules`, make any missing rules, and run `tidemark seals confirm`.\n\
+                 2. Check `tidemark seals rules`, and make any missing rules.\n\
                  3. Have the writers deliver again from before {writes}, and run \
                  `tidemark staleness accept-loss` once they all have.\n\
                  4. Run `tidemark open`. Until then /readyz fails, so name a gateway directly, not a load balancer.\n\

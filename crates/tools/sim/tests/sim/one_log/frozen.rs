@@ -195,6 +195,35 @@ async fn writes_need_every_voter_or_any_one_shard() {
     }
 }
 
+/// The mean time of a delete, and how often the shards were asked for the fence, in 100 deletes.
+async fn cost_of_writes(cluster: &Cluster, client: &Client) -> (Duration, u64) {
+    let asked = || {
+        let traffic = cluster.with_role(Role::Shard).into_iter().map(|shard| cluster.traffic(&shard));
+        let methods = traffic.flat_map(|traffic| traffic.methods.into_values());
+        methods.filter(|method| method.name.ends_with("WhichEra")).map(|it| it.calls_served).sum::<u64>()
+    };
+    let (before, mut time) = (asked(), Duration::ZERO);
+    for number in 0..100 {
+        sleep(Duration::from_millis(50)).await;
+        let began = Instant::now();
+        delete(client, number).await.unwrap();
+        time += began.elapsed();
+    }
+    (time / 100, asked() - before)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_voter_costs_a_write_one_call_and_no_round_trip() {
+    let (cluster, client) = loaded(shape(3, 0)).await;
+    let (usual_time, usual_calls) = cost_of_writes(&cluster, &client).await;
+    cluster.kill(&cluster.with_role(Role::Log)[2]);
+    sleep(seconds(5)).await;
+    let (time, calls) = cost_of_writes(&cluster, &client).await;
+    println!("all up: {usual_time:?}, {usual_calls} calls; a voter dead: {time:?}, {calls} calls");
+    assert!(usual_calls < 50 && (100..110).contains(&calls));
+    assert!(time < usual_time + 2 * cluster.shape.network_delay);
+}
+
 /// A limit: a shard that was named as switched off runs beside the woken voters, and they make a second cluster.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replaced log confirmed a delete")]
