@@ -22,4 +22,24 @@ The voters answer in the replies that a write already waits for. A shard is aske
 - Writes get 503 while a voter and every shard are down. Three tests had used just that state to lose a commit, and now keep a spare or a second partition's shard running.
 - A node that missed the recovery needs `admin adopt`, and a shard that is off must be named.
 - It was meant to save 250 lines. With its tests, the change added about 800.
-- **What it costs a write has not been measured.**
+
+On real processes, 120 deletes one after another were timed with three voters and two shards. The machine was very busy (a load of 113-133 on 32 cores), and
+the new program was a development build against 0.5.0's release build. So these medians of three alternate runs, in ms, show only that there is no large cost.
+
+| | All up | One voter dead |
+| --- | --- | --- |
+| 0.5.0 | 15.7, 11.7, 9.5 | 23.8, 14.6, 14.7 |
+| The fence | 19.0, 21.7, 12.8 | 14.5, 14.1, 20.3 |
+
+In the simulation a delete takes 8.06 ms with all up, and 8.05 ms with a voter dead. Of 100 deletes, 51 and 100 asked a shard. I had guessed few for the first, but one late voter has
+the shards asked for a second. In 100 seeds, with its faults and delays, the nodes served 21,857 questions about their era beside 66,134 confirmations. That includes the leader's polls while it hears no shard.
+
+## What the model lacked
+
+- **Reads.** The wait on waking had also stopped barriers. Without it, a woken gateway passed its old voters' barrier, and the shards showed it a filing that the new log had sealed. Reads now carry the era.
+- **Two recoveries that know nothing of each other** both began era 1, so each would have passed the other's fence. An era is now the time and 16 random bits, and every group is forced to it.
+- **Emptied disks.** The woken voters would refill the forced voter or a shard, and then ask it. An emptied node now has no era until the log has passed the fence without it. So with every shard down, an emptied voter needs `adopt`.
+- **Finding the new log.** A replaced log that goes on answering heartbeats keeps its nodes from ever looking elsewhere. It now stops once it finds a node in a later era.
+
+A second cluster is easier to make than it sounds. The first run of the runbook on real processes started a shard that had truly been off just as the old voters woke. Their gateway showed a
+deleted filing, and confirmed a write. The runbook now says to keep such a shard off until they are adopted.

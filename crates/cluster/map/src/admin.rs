@@ -53,6 +53,12 @@ pub enum AdminError {
          shard, and run this again"
     )]
     EraNotSaved { node: Address, cause: CallError },
+    #[error(
+        "these nodes were adopted, but do not follow the log: {}. They may have found the replaced voters, and make a \
+         second cluster with them. Stop the shards that the recovery went without, and run this again",
+        .0.join(", ")
+    )]
+    NotFollowing(Vec<Address>),
     #[error(transparent)]
     Consensus(#[from] tidemark_consensus::AdminError),
 }

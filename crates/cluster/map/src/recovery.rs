@@ -159,10 +159,11 @@ impl Nodes<'_> {
                 return Ok(());
             }
             let time = self.deadline.saturating_duration_since(Instant::now());
-            let enter = async |node: &Address| {
-                let outcome = insist(self.rpc, node, request, time, self.deadline).await;
-                outcome.map_err(|cause| AdminError::EraNotSaved { node: node.clone(), cause })
-            };
+            let enter =
+                async |node: &Address| match insist(self.rpc, node, request, time, self.deadline).await {
+                    Ok(shards) => Ok(shards),
+                    Err(cause) => Err(AdminError::EraNotSaved { node: node.clone(), cause }),
+                };
             let shards = try_join_all(due.iter().map(enter)).await?;
             entered.extend(due);
             self.inspect(shards.into_iter().flatten().collect(), true).await;
@@ -255,4 +256,18 @@ pub async fn adopt(
         }
         sleep(PAUSE).await;
     }
+}
+
+/// Fails unless the `adopted` nodes follow soon. One that finds its own voters again meanwhile stays with those.
+pub async fn check_following(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    adopted: &BTreeSet<Address>,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    let map = current_map(rpc, log_nodes, deadline).await?;
+    let voters = Vec::from_iter(map.members.iter().filter(|it| it.voter).map(|it| it.address.clone()));
+    until_following(rpc, &voters, adopted, deadline).await;
+    let astray = Vec::from_iter(adopted - &followers(rpc, &voters, deadline).await);
+    if astray.is_empty() { Ok(()) } else { Err(AdminError::NotFollowing(astray)) }
 }

@@ -145,6 +145,13 @@ impl Admission {
         waiting.map(|(node, caller)| (node.clone(), caller.role)).collect()
     }
 
+    /// Each with its role and its start.
+    fn awaiting_fence(&self) -> Vec<(Address, Role, u64)> {
+        let waiting =
+            self.callers.iter().filter(|(_, it)| it.waits_for == Some(Wait::Fence) && it.is_calling());
+        waiting.map(|(node, caller)| (node.clone(), caller.role, caller.start)).collect()
+    }
+
     /// Whether a shard of another era has been turned away for longer than a running command would leave it.
     pub fn keeps_shard_waiting(&self, era: u64) -> bool {
         self.callers.values().any(|caller| {
@@ -214,10 +221,7 @@ impl Keeper {
     pub(super) async fn let_in_newcomers(&self) -> Infallible {
         loop {
             sleep(NEWCOMERS_PAUSE).await;
-            let waiting = Vec::from_iter(self.admission.lock().callers.iter().filter_map(|(node, it)| {
-                (it.waits_for == Some(Wait::Fence) && it.is_calling())
-                    .then(|| (node.clone(), it.role, it.start))
-            }));
+            let waiting = self.admission.lock().awaiting_fence();
             let Some(map_version) = self.read(|it| it.version).ok().filter(|_| !waiting.is_empty()) else {
                 continue;
             };

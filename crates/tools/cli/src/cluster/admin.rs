@@ -91,13 +91,14 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Adopt { caller } => {
             let (_env, rpc, deadline) = caller.connect()?;
-            let adopted = Vec::from_iter(tidemark_map::adopt(&rpc, &caller.link.join, deadline).await?);
+            let adopted = tidemark_map::adopt(&rpc, &caller.link.join, deadline).await?;
             if adopted.is_empty() {
                 return print(
                     "No node is being turned away. One that waits needs these log nodes in its --join.",
                 );
             }
-            print(format!("These nodes now follow the log: {}.", adopted.join(", ")))
+            tidemark_map::check_following(&rpc, &caller.link.join, &adopted, deadline).await?;
+            print(format!("These nodes now follow the log: {}.", Vec::from_iter(adopted).join(", ")))
         }
         Command::ForceRecovery { accept_data_loss, without, caller } => {
             ensure!(

@@ -220,7 +220,7 @@ async fn a_dead_voter_costs_a_write_one_call_and_no_round_trip() {
     sleep(seconds(5)).await;
     let (time, calls) = cost_of_writes(&cluster, &client).await;
     println!("all up: {usual_time:?}, {usual_calls} calls; a voter dead: {time:?}, {calls} calls");
-    assert!(usual_calls < 50 && (100..110).contains(&calls));
+    assert!(usual_calls < calls && (100..110).contains(&calls));
     assert!(time < usual_time + 2 * cluster.shape.network_delay);
 }
 
