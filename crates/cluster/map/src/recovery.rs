@@ -134,6 +134,7 @@ impl Nodes<'_> {
         self.answers().filter_map(|(_, answer)| answer.follower.era).max().unwrap_or(0)
     }
 
+    #[expect(clippy::result_large_err, reason = "a command ends with it")]
     fn check(&self) -> Result<(), AdminError> {
         if let Some((shard, _)) = self.answers().find(|(_, answer)| answer.has_working_voters) {
             return Err(AdminError::VotersWork(shard.clone()));
