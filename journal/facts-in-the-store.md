@@ -27,7 +27,7 @@ result depend on the order in which an import sends its facts, so the store errs
 | --- | --- |
 | Removals can be ignored | Deaths are not stored. Without its removal, an erased row that a hold had kept would come back to life on opening |
 | Their gaps need the rules for veils | They do not. The few documents that have a removal and a version are looked at apart, as those that a doubt parts already were. That deleted the second set of rules |
-| A document that a removal made missing can be dated as any other | The random histories failed in 3 of 5 kinds. A version joins the arrivals that every index has passed, since only a seal could take them away again. So a removal must cut arrivals as a delete does |
+| A document that a removal made missing can be dated as any other | The random histories with removals failed. A version joins the arrivals that every index has passed, since only a seal could take them away again. So a removal must cut arrivals as a delete does |
 | A read of vectors needs no keyword commit | A release counts from the keyword commit, or it would reach earlier holds |
 | A text's first stamp served only veils | A receipt needs it to know a released text that was sent again. It was deleted, and put back |
 | A doubt needs no place in a waiver | A veil had one. A doubt that takes an index's revision after the waiver must end it for that filing, as a delete does |
@@ -42,8 +42,11 @@ keeps, which no list shows, and a filing that is sealed after the erasure's cut.
 
 ## The oracle
 
-The stories' oracle was written again from the page on seals. It has one idea where the old one had nine: a *withholding* with the ticks from which it is possible and sure, and the decisions that can have listed it.
+The stories' oracle was written again from the page on seals. It has one idea: a *withholding* with the ticks from which it is possible and sure, and the decisions that can have listed it.
 An admin now decides amid the faults. Its first 12 seeds found that a release of a filing of which only vectors are withheld reported success and showed nothing. That is now refused.
+
+Seven faults were then planted, and each failed at least one of two seeds: a release that keeps no earlier revision, that ignores another caught text, or that reaches earlier holds; a sealing that leaves the next revision
+unwatched; receipts that ignore rules; readable vectors under a doubt; and a sweep that passes over replaced rows.
 
 ## Fields that can't be read
 

@@ -480,11 +480,11 @@ class Calls:
             if not is_same and latest["number"] <= erasure["number"]:
                 raise TidemarkError(f"a forced recovery has lost erasure {erasure['number']}; erase again")
             erasure = latest
-            # A withheld row that is replaced meanwhile may stay in a cleaned file, and is soon no longer counted.
+            # A withheld row that is replaced meanwhile may stay in a file, and is soon no longer counted.
             most_withheld = max(erasure, most_withheld, key=lambda it: it["withheld"] or 0)
         if most_withheld["withheld"] and not keep_withheld:
             raise TidemarkError(
-                f"all that was sealed is erased, but {most_withheld['withheld']} withheld filings are stored. "
+                f"what was sealed is erased, but {most_withheld['withheld']} withheld filings are stored. "
                 f"Seal them and erase again, or pass `keep_withheld=True`: {most_withheld['withheld_ids']}"
             )
         if erasure["withheld"] is None and not keep_withheld:
