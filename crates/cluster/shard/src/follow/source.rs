@@ -4,7 +4,7 @@
 //! what was asked for says so, and its child waits with it: the cause is further up, an election say, and the
 //! replica nearest to it finds the way round.
 //!
-//! Puts and veils come with their stamps as the partition stores them: see [`tidemark_core::Lift`].
+//! Puts come with their stamps as the partition stores them: see [`tidemark_core::Lift`].
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 

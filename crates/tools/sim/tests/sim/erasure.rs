@@ -628,8 +628,11 @@ fn an_erasure_does_not_finish_while_the_log_keeps_batches_for_a_replica_whose_di
         let (cluster, client) =
             loaded(Shape { replicas: 2, voters: 1, retention: seconds(5), ..small() }).await;
         let disk = cluster.bed.disk(&replicas(&cluster, 0).await[0]);
+        // A full disk soon has puts refused, so it fills between these and the checkpoint that would save them.
+        futures::future::join_all(Index::ALL.map(|index| write(&client, index, SECRET.put(index)))).await;
         disk.set_capacity(0);
-        file(&client, SECRET).await;
+        sleep(seconds(7)).await;
+        assert_eq!(SECRET.traces(&disk.snapshot()), [""; 0]);
         seal(&client, Index::Keyword, SECRET).await;
         begin(&client).await;
         cluster.erase_every(seconds(60));
