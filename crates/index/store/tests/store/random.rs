@@ -135,7 +135,9 @@ impl World {
             }
             2 | 8 if index == Index::Keyword && matches!(self.extras, Extras::Doubts | Extras::Upgraded) => {
                 let through = Revision(if self.random.random() { revision } else { MAX_REVISION });
-                Op::Doubt(Doubt::through(key(document), through, self.random.random_range(0..3)))
+                // A nonce is a hash of the doubt's cause, so two that share one reach equally far.
+                let nonce = self.random.random_range(0..3) + 3 * (through.0 % MAX_REVISION);
+                Op::Doubt(Doubt::through(key(document), through, nonce))
             }
             9 if index == Index::Keyword && matches!(self.extras, Extras::Doubts | Extras::Upgraded) => {
                 self.random_word(document)
