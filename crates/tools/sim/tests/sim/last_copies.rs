@@ -872,7 +872,7 @@ async fn an_erasure_waits_for_a_spare_that_has_nothing_but_its_handover() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "disks are nearly full")]
+#[should_panic(expected = "the log stays full")]
 async fn a_handover_that_finds_the_log_full_outlives_the_witnesss_files_and_a_power_cut() {
     let story = with_a_full_log().await;
     let Story { cluster, client, witness, .. } = &story;
@@ -891,5 +891,7 @@ async fn a_handover_that_finds_the_log_full_outlives_the_witnesss_files_and_a_po
     assert_eq!(story.text(1).await, "corrected");
     assert!(story.withholds(Index::Dense, 101..102).await, "a rule covers it");
     assert!(names("handover").is_empty());
-    put_text(client, 200, "there is room", "public").await;
+    write(client, Index::Keyword, in_docket(200, "there is room", "public"))
+        .await
+        .expect("the log stays full");
 }
