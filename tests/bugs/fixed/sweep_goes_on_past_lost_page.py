@@ -5,7 +5,7 @@ No audit log is imported. With --control the caller gives up, and the cluster sw
 import shutil
 import time
 
-from commands import adopt, force_recovery
+from commands import force_recovery
 from sealing_lib import wait_for
 from tools_lib import CONTROL, Cluster, main
 
@@ -28,7 +28,6 @@ def case():
     force_recovery(survivor, witness)
     for node in *lost, witness:
         node.start()
-    adopt(survivor, witness)
     end = time.monotonic() + 30
     while page["cursor"] and not CONTROL and time.monotonic() < end:
         code, answer = cluster.call("POST", "/v1/seal-orders", order | {"cursor": page["cursor"]})

@@ -396,6 +396,13 @@ async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map
         .await;
 
     cluster.start_all(&LOGS[1..]).await;
+    // They have missed the recovery, so they wait for an operator's word.
+    let (mut adopted, deadline) = (0, Instant::now() + seconds(20));
+    while adopted < 2 {
+        assert!(Instant::now() < deadline, "the old voters do not ask to be adopted");
+        sleep(seconds(1)).await;
+        adopted += tidemark_map::adopt(&operator, &["log1:1".into()], deadline).await.unwrap().len();
+    }
     cluster.until(20, |map| voters(map) == LOGS).await;
     sleep(seconds(10)).await;
     cluster.bed.crash("log1:1");
