@@ -15,4 +15,4 @@ These are places to start:
 | The dense stage | [Cells, not graphs](cells-not-graphs.md), [one rule](one-dense-rule.md), [the table of cells](cell-table.md), [the roofline](dense-roofline.md) |
 | Writes and memory | [The cost of a write](cost-of-a-write.md), [the heap](a-smaller-heap.md), [staying level](staying-level.md) |
 | Scale | [64 cores](lasting-on-64-cores.md), [splits](live-splits.md), [400 million documents](400-million.md) |
-| Testing | [The simulation](simulation.md), [the outside check](outside-check.md), [changed tests](changed-tests.md), [checks of 0.5.0](checks-of-0.5.0.md), [those of 0.5.0](changed-tests-of-0.5.0.md), [bugs and their causes](bugs) |
+| Testing | [Checks of 0.6.0](checks-of-0.6.0.md), [the simulation](simulation.md), [the outside check](outside-check.md), [changed tests](changed-tests.md), [checks of 0.5.0](checks-of-0.5.0.md), [those of 0.5.0](changed-tests-of-0.5.0.md), [bugs and their causes](bugs) |
