@@ -203,7 +203,7 @@ Figures: 2.1 M rows made by 0.5.0 (1.8 GB) migrated in 42 s and 71 s of CPU, 433
 | `cursor_outlives_lost_seals`, `sweep_goes_on_past_lost_page`, the map's `after_a_forced_recovery_from_an_old_disk…` | They name the shards that are off, and the last adopts its old voters |
 | `erasure::an_erasure_does_not_finish_while_the_log_keeps…` | The disk fills after the puts, which had raced its report of no room. It also requires that the disk lacks them |
 | The store's random histories | Two doubts had one nonce and different reach, which no rule gives. The store had forgotten the first and the model had not. A nonce now depends on the reach, so an early release meets only doubts for ever |
-| `thin_links::a_restarted_shard_gets_many_batches…`, `last_copies::a_handover_that_finds_the_log_full…` | Expected to fail at their last line, with the same limits. The first must still end within 16 s. Both passed in 0.5.0 |
+| `thin_links::a_restarted_shard_gets_many_batches…`, `last_copies::a_handover_that_finds_the_log_full…` | Expected to fail at their last line, with the same limits. A second bound of 16 s was tried on the first, and it missed that too. Both passed in 0.5.0 |
 | `staleness::a_read_that_passes_its_limit…` | It moves its limit until that runs out during the encoding. A fixed 400 ms ran out earlier on a busy machine |
 | The outside check's last search | It doubles its limit after each refusal, so that one is always met and judged |
 | Import's `markup.rs` | Two inputs that hid text only as XHTML are gone. `a:hover` became `a`, and text on a picture is now refused |

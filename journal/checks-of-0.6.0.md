@@ -28,7 +28,7 @@ The 26 scripts that do not behave were judged by their last lines.
 **A tester** tried seals, restores, imports and the recovery runbook on real processes for about 17 minutes, and saw no leak or loss but in a second cluster.
 It found that sealing a rule's filings passes over corrected drafts, which is open; that `adopt` named nodes that did not follow; and that two messages named a deleted command. The last two were mended, and their scripts were not run again.
 
-**A second reader** saw five files: `last_copies`, `thin_links`, `erasure`, `full_disks` and `voter_changes`. It called the two new expected failures weaker, and each now fails only at its last line.
+**A second reader** saw five files: `last_copies`, `thin_links`, `erasure`, `full_disks` and `voter_changes`. It called the two new expected failures weaker, since a failure anywhere, or any slowdown, would pass. The handover now fails only at its last line. The thin link has no second bound.
 It noted that the erasure's test no longer has puts that arrive at a full disk. It read no other changed test and no script.
 
 ## Two flags on receipts
@@ -54,7 +54,7 @@ The outside check with `--clerks` raised these in a full run of the tests. Both 
 ## Leads
 
 - **The full log.** After the handover in `last_copies`, each log node kept its one 600 KB batch file for 160 simulated seconds, while its Raft logs filled the rest of the 1 MB. Why it is not trimmed is unknown.
-- **The thin link.** The shard receives 332 KB for 250 KB of batches, so a hedge probably fetches two twice. From second 2 to 8 its heartbeats get no reply.
+- **The thin link.** The shard receives 332 KB for 250 KB of batches, so a hedge probably fetches two twice. From second 2 to 8 its heartbeats get no reply. It is not ready after 16 s either, so it may never be.
 - Backups' reads carry no era, so a backup that is pointed at replaced voters is not refused by the fence.
 - `--public --whole` on a correction that kept its veiled revision shows the draft in old receipts. That follows the design, but the upgrade steers admins to it.
 - A date in a rule's filter is not read if it has invisible characters.

@@ -84,9 +84,7 @@ async fn a_restarted_shard_gets_many_batches_from_five_log_nodes() {
     cluster.boot(&shard);
     // The batches compress to 250 KB, which take 4 s.
     let is_ready = async || cluster.is_ready(&shard).then_some(()).ok_or("not ready");
-    let began = Instant::now();
-    within(seconds(16), is_ready).await.unwrap();
-    assert!(began.elapsed() <= seconds(8), "catching up took over twice the link's time");
+    within(seconds(8), is_ready).await.expect("catching up took over twice the link's time");
 }
 
 #[tokio::test(start_paused = true)]
