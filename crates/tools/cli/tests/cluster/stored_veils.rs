@@ -34,7 +34,8 @@ const NEWLY_WITHHELD: [&str; 8] = [
 fn newly_withheld() -> BTreeSet<String> {
     let stories =
         NEWLY_WITHHELD.iter().flat_map(|story| ["early", "late"].map(|age| format!("{age}-{story}")));
-    stories.chain(["handed-over-corrected".into()]).collect()
+    // The upgrade sweeps each rule again, and a hold keeps the revision with which the second was in a sealed docket.
+    stories.chain(["handed-over-corrected", "late-moved-out"].map(String::from)).collect()
 }
 
 fn items(list: &Value) -> &[Value] {
@@ -59,7 +60,14 @@ impl Stored {
         let root = cluster.node("log-1").folder.parent().unwrap().to_owned();
         let record = fs::read_to_string(root.join("record.json")).unwrap().parse().unwrap();
         cluster.start_stopped().await;
-        Self { cluster, root, record, _turn }
+        let stored = Self { cluster, root, record, _turn };
+        let cluster = &stored.cluster;
+        assert_shows_no_more("before the sweeps", &stored.view(cluster, None).await, stored.last());
+        let is_swept = async || {
+            (cluster.post("/v1/seal-orders/sweep", json!({})).await.ok()?["unswept"] == 0).then_some(())
+        };
+        eventually("the rules are swept again", is_swept).await;
+        stored
     }
 
     /// What 0.5.0 showed last.
