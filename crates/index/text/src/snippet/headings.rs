@@ -8,6 +8,8 @@ use crate::words::page_mark_end;
 
 /// A heading that lists eight judges, and the parts that each joins, is shorter.
 const MOST_BYTES: usize = 600;
+/// A longer line is taken for prose, unless it has a known form.
+const MOST_UNKNOWN_BYTES: usize = 120;
 /// `Frank M. JOHNSON, Jr., Senior Circuit Judge` has its title within so many words.
 const WORDS_TO_TITLE: usize = 7;
 
@@ -167,6 +169,43 @@ fn is_whole_line(words: &[&str]) -> bool {
 
 /// `is_apart` says that `text` begins a paragraph. Within one, only a heading that leaves no doubt counts.
 pub(super) fn heading(text: &str, is_apart: bool) -> Option<Heading> {
+    let text = if is_apart { after_paragraph_number(text) } else { text };
+    known_heading(text, is_apart)
+        .or_else(|| (is_apart && may_head_separate_opinion(text)).then_some(Heading::Other))
+}
+
+/// Some courts number a heading too, as in `{¶ 45} PFEIFER, J., dissenting.`
+fn after_paragraph_number(text: &str) -> &str {
+    let number = text.strip_prefix(['{', '[']).unwrap_or(text).strip_prefix('¶');
+    number.map_or(text, |it| {
+        it.trim_start_matches(|sign: char| sign.is_ascii_digit() || " \u{a0}}].".contains(sign))
+    })
+}
+
+/// Courts have more forms of heading than any list. One that is not known must not pass for more of the opinion before.
+fn may_head_separate_opinion(text: &str) -> bool {
+    let near = &text[..text.floor_char_boundary(MOST_UNKNOWN_BYTES)];
+    let Some(end) = near.find(['\n', '—']) else { return false };
+    let line = &near[..end];
+    // A citation has numbers.
+    if line.contains(char::is_numeric) {
+        return false;
+    }
+    let words = Vec::from_iter(line.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty()));
+    let is_in_capitals = |word: &&str| word.len() > 2 && !word.contains(char::is_lowercase);
+    match words[..] {
+        [kind, next, ..] if is(kind, &["dissent", "dissenting", "concurrence", "concurring"]) => {
+            kind.starts_with(char::is_uppercase) && is(next, &["by", "opinion"])
+        }
+        [.., last] if words.iter().take(3).any(is_in_capitals) => {
+            (is(last, &["dissenting", "concurring"]) && !line.contains(['(', ')']))
+                || ["—I dissent", "—I concur"].iter().any(|it| near[end..].starts_with(it))
+        }
+        _ => false,
+    }
+}
+
+fn known_heading(text: &str, is_apart: bool) -> Option<Heading> {
     if !text.starts_with(char::is_uppercase) || !may_begin(text) {
         return None;
     }
