@@ -41,3 +41,13 @@ Of the refusals that I opened, most were right: companies put white or tiny text
 - html5ever's time grows with the square of the depth, so depth and nodes are bounded.
 - Two inputs left the tests. They hid text only when read as XHTML, with a `div` inside a `p`. A page is now read as HTML.
 - The tree costs time. It was not timed in a release build.
+
+## Against a browser
+
+A model that had not written the rules wrote 158 pages, each to hide one word. Chromium drew each twice with different words, and 122 gave the same picture. Import stored 63 of those words.
+The list of harmless properties had held. The misses were in how known ones combine: a box that cuts off another, a column's background, and `000000` read as a length.
+Word's and OpenDocument's named styles were not read at all. Those kinds are now refused.
+
+Room beside a `span` parted no words. That was common: of 380 files of edgartools, the same 207 load before and after, and 50 of them gain a space, mostly after a list's bullet or number.
+
+31 of the 158 pages were still stored when last drawn, and one of those has been mended since. They hide text by layout alone, such as a box of no height whose text a later box covers, or by broken markup, or they have a title or a closed `details`.

@@ -575,3 +575,104 @@ fn a_page_that_would_take_too_long_to_check_is_refused() {
         assert_refused("f.html", html, "", "within each other");
     }
 }
+
+#[test]
+fn a_word_processors_named_styles_and_deletions_hide_text() {
+    let word = |properties: &str, text: &str| {
+        format!(
+            "<w:styles><w:style w:styleId='Base'><w:rPr>{properties}</w:rPr></w:style><w:style w:styleId='Own'>\
+             <w:basedOn w:val='Base'/></w:style></w:styles><w:p><w:r><w:rPr><w:rStyle w:val='Own'/></w:rPr><w:t>{text}</w:t></w:r></w:p>"
+        )
+    };
+    let open = |properties: &str, text: &str| {
+        format!(
+            "<style:style style:name='Base'><style:text-properties {properties}/></style:style><style:style style:name='T1' \
+             style:parent-style-name='Base'/><text:p><text:span text:style-name='T1'>{text}</text:span></text:p>"
+        )
+    };
+    assert_hidden(&[
+        &word("<w:vanish/>", "Jane"),
+        &word("<w:color w:val='FFFFFF'/>", "Jane"),
+        &word("<w:shd w:val='pct95' w:color='000000' w:fill='auto'/>", "Jane"),
+        &word("<w:w w:val='1'/>", "Jane"),
+        &word("<w14:textFill><w14:noFill/></w14:textFill>", "Jane"),
+        &open("text:display='none'", "Jane"),
+        &open("fo:background-color='#000000'", "Jane"),
+        "<w:tbl><w:tblPr><w:shd w:fill='000000'/></w:tblPr><w:tr><w:tc><w:p>Jane</w:p></w:tc></w:tr></w:tbl>",
+        "<w:tr><w:trPr><w:hidden/></w:trPr><w:tc><w:p>Jane</w:p></w:tc></w:tr>",
+        "<aml:content><w:r><w:delText>Jane</w:delText></w:r></aml:content>",
+        "<text:deletion><text:p>Jane</text:p></text:deletion>",
+        "<text:section text:display='none'><text:p>Jane</text:p></text:section>",
+        "<text:p><text:hidden-paragraph text:is-hidden='true'/>Jane</text:p>",
+    ]);
+    assert_shown(&[
+        &word("<w:color w:val='1F3864'/><w:sz w:val='24'/><w:w w:val='90'/>", "Shown"),
+        &open("fo:color='#ffffff' fo:background-color='#000080' fo:font-size='12pt'", "Shown"),
+        "<w:style w:styleId='A'><w:basedOn w:val='A'/></w:style><w:p><w:pPr><w:pStyle w:val='A'/></w:pPr>Shown</w:p>",
+        "<w:p><wp:positionH><wp:posOffset>914400</wp:posOffset></wp:positionH><w:t>Shown</w:t></w:p>",
+    ]);
+}
+
+#[test]
+fn a_colour_from_outside_the_element_or_in_an_old_spelling_hides_text() {
+    assert_hidden(&[
+        "<p style='background-color:000000'>Jane",
+        "<table><td bgcolor=000>Jane",
+        "<table><col style='background:black'><tr><td>Jane",
+        "<table><col style='visibility:collapse'><tr><td>Jane",
+        "<table><col bgcolor=black><tr><td>Jane",
+        "<body link=white><a href=x>Jane</a>",
+        "<meta name=color-scheme content=dark><p style='background:white'>Jane",
+        "<style>[style*='Times']{color:white}</style><p style='font-family:Times'>Jane",
+        "<svg><desc>Jane</desc></svg>",
+        "<math><mphantom><mi>Jane</mi></mphantom></math>",
+    ]);
+    assert_shown(&[
+        "<table><col style='background:#cceeff;width:9%'><tr><td>Shown",
+        "<p style='background:0 0'>Shown",
+    ]);
+}
+
+#[test]
+fn text_that_another_box_may_cut_off_is_refused() {
+    let long = "A minor whose name the court has sealed, ".repeat(2);
+    assert_hidden(&[
+        "<div style='line-height:0;overflow:hidden'>Jane",
+        "<div style='overflow:hidden'><p style='height:0'>Jane",
+        "<div style='width:0'><p style='overflow:hidden'>Jane",
+        "<div style='overflow:hidden;position:relative'><p style='position:absolute'>Jane",
+        "<table style='table-layout:fixed'><td style='width:0;overflow:hidden'>Jane",
+        "<p style='position:absolute;top:-50px'>Jane",
+        &format!("<div style='width:200px;overflow:hidden'><nobr>{long}Jane"),
+    ]);
+    assert_shown(&["<div style='width:200px;overflow:hidden'><nobr>Shown", "<p style='line-height:0'>Shown"]);
+}
+
+#[test]
+fn room_beside_an_inline_element_parts_words() {
+    assert_converted(&[
+        ("<p>1.01<span style='padding-left:20pt'>D</span>efinitions", "1.01 Definitions"),
+        ("<p>Plain<b style='margin-right:2em'>tiff</b>Defendant", "Plaintiff Defendant"),
+        ("<p>Name<span style='display:inline-block;width:36pt'></span>Title", "Name Title"),
+        ("<p><span style='display:inline-block;min-width:1in'>10</span>250", "10 250"),
+        ("<p>Dated<span style='float:right'>Judge</span>", "Dated Judge"),
+        ("<p><b style='float:left;padding-right:6px'>S</b>ca<i style='margin-left:1px'>lia</i>", "Scalia"),
+    ]);
+}
+
+#[test]
+fn a_fraction_calls_no_footnote() {
+    assert_converted(&[
+        ("<p>5<sup>1</sup>/<sub>2</sub>% Notes", "5 1/2% Notes"),
+        ("<p>7 <font size=1><sup>3</sup></font>&frasl;<font size=1>8</font>", "7 3⁄8"),
+        ("<p>a warrant<sup>3</sup>/ 12 days", "a warrant[3]/ 12 days"),
+    ]);
+}
+
+#[test]
+fn a_rule_that_may_not_apply_changes_no_letter() {
+    assert_shown(&[
+        "<style>input:checked+span{font-family:Wingdings}</style><p>Shown",
+        "<style>@media (max-width:1px){p{font-family:Symbol}}</style><p>Shown",
+    ]);
+}

@@ -7,8 +7,23 @@ use html5gum::{Error, StartTag, State, Token, Tokenizer};
 use super::tags::Role;
 
 const EMPTY_ELEMENTS: [&str; 6] = ["col", "hr", "img", "input", "link", "meta"];
-/// What EDGAR's pages and Word's XML hold for programs: the header of inline XBRL, field codes and pictures.
-const DATA: [&str; 5] = ["ix:header", "pkg:binarydata", "w:bindata", "w:flddata", "w:instrtext"];
+/// What EDGAR's pages and word processors' XML hold for programs: the header of inline XBRL, field codes, settings,
+/// pictures and their places.
+const DATA: &[&str] = &[
+    "ix:header",
+    "office:binary-data",
+    "office:change-info",
+    "office:meta",
+    "office:settings",
+    "pkg:binarydata",
+    "w:bindata",
+    "w:flddata",
+    "w:instrtext",
+    "wp:positionh",
+    "wp:positionv",
+    "wp14:sizerelh",
+    "wp14:sizerelv",
+];
 
 pub enum Event {
     Open(String, StartTag<()>),

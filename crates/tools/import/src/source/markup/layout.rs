@@ -20,6 +20,8 @@ use super::{
 
 /// A longer text is no page's or footnote's label.
 const MAX_LABEL_BYTES: usize = 12;
+/// So many tags and texts may stand between the two numbers of a fraction.
+const MAX_FRACTION_EVENTS: usize = 16;
 
 pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
     let events = with_notes_after_paragraphs(events(html).collect::<Option<_>>().ok_or(Fault::EndlessTag)?);
@@ -29,10 +31,10 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
         return Err(fault);
     }
     let (mut struck, mut was_struck) = (Extent::default(), false);
-    // For each name, the roles that CSS gave the open elements.
-    let mut styled = HashMap::<&str, Vec<Option<Role>>>::new();
+    // For each name, the looks of the open elements.
+    let mut styled = HashMap::<&str, Vec<Look>>::new();
     let is_open = |styled: &HashMap<_, Vec<_>>, name| styled.get(name).is_some_and(|it| !it.is_empty());
-    for (event, look) in events.iter().zip(looks.of_events) {
+    for (number, (event, look)) in events.iter().zip(looks.of_events).enumerate() {
         match event {
             Event::Open(name, tag) => {
                 let strikes = look.strikes || ["del", "s", "strike"].contains(&&**name);
@@ -41,9 +43,12 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
                 if outline.may_be_paragraph(name) {
                     layout.part_blocks();
                 }
-                styled.entry(name).or_default().push(look.role_of(name));
+                styled.entry(name).or_default().push(look);
                 let own = role(name, tag, look, &layout.writer);
                 let role = look.role_of(name).filter(|_| Role::of(name) == Some(own)).unwrap_or(own);
+                if look.has_gap_before && role == Role::Inline {
+                    layout.writer.widen(Gap::Space);
+                }
                 layout.open(name, role, is_of_parallel_reporter(tag));
                 if name == "w:sym" {
                     layout.add(&word_symbol(tag)?);
@@ -54,7 +59,16 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
             Event::Close(name) => {
                 let content = if struck.close(name) { Content::Struck } else { Content::of(name) };
                 layout.seam.closed = layout.seam.closed.max(Some(content));
-                layout.close(name, styled.get_mut(&**name).and_then(Vec::pop).flatten());
+                if layout.mark.as_ref().is_some_and(|it| it.element == *name)
+                    && goes_on_as_fraction(&events[number..])
+                {
+                    layout.end_numerator();
+                }
+                let look = styled.get_mut(&**name).and_then(Vec::pop).unwrap_or_default();
+                layout.close(name, look.role_of(name));
+                if look.has_gap_after && Role::of(name) == Some(Role::Inline) {
+                    layout.writer.widen(Gap::Space);
+                }
             }
             // Word's XML has text only in `w:t`. Other space there just indents the tags.
             Event::Text(text)
@@ -78,6 +92,19 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
     }
     layout.end_mark();
     Ok(layout.writer.finish())
+}
+
+/// Whether a slash and a digit come next.
+fn goes_on_as_fraction(events: &[Event]) -> bool {
+    let is_inline = |event: &&Event| match event {
+        Event::Open(name, _) | Event::Close(name) => {
+            matches!(Role::of(name), Some(Role::Inline | Role::Raised))
+        }
+        _ => true,
+    };
+    let texts = events.iter().take(MAX_FRACTION_EVENTS).take_while(is_inline);
+    let mut next = texts.flat_map(|it| if let Event::Text(text) = it { text.chars() } else { "".chars() });
+    matches!((next.next(), next.next()), (Some('/' | '⁄'), Some('0'..='9')))
 }
 
 /// Word gives such a sign as a font and a number.
@@ -260,6 +287,14 @@ impl Layout {
             } else {
                 self.writer.push(character);
             }
+        }
+    }
+
+    /// The raised number of `5 1/2` calls no footnote.
+    fn end_numerator(&mut self) {
+        if let Some(mark) = self.mark.take_if(|it| it.role != Role::PageMark && is_digits(it.label.trim())) {
+            self.writer.widen(Gap::Word);
+            self.add(&mark.label);
         }
     }
 

@@ -213,7 +213,8 @@ impl Target {
             }
             selector = selector.replacen(&format!("{colons}{name}"), ":is(*)", 1);
         }
-        target.selector = Selector::parse(&selector).ok();
+        // Selectors are read in lower case, and the attribute `style` is not.
+        target.selector = Selector::parse(&selector).ok().filter(|_| !selector.contains("[style"));
         target.is_sure &= target.selector.is_some();
         Some(target)
     }

@@ -8,11 +8,11 @@ use super::{
 /// These can hide nothing, whatever their value. A name that ends in `-` stands for all that begin so.
 const HARMLESS: &str = "align align- background-attachment background-origin background-position background-position- \
     background-repeat background-size behavior border-collapse border-radius border-spacing box-sizing break- \
-    caption-side caret-color cell-spacing cellpadding cellspacing clear color-scheme column-count column-gap columns \
+    caption-side caret-color cell-spacing cellpadding cellspacing clear column-count column-gap columns \
     counter- cursor direction empty-cells flex flex- font-feature-settings font-kerning font-stretch font-style \
     font-variant font-variant- font-weight gap hanging-punctuation hyphens justify- layout-grid layout-grid- \
-    line-break line-height list-style list-style- min-height min-width orphans overflow-wrap page page-break- \
-    pointer-events punctuation- quotes row-gap size so-language tab-interval tab-size tab-stops table-layout \
+    line-break list-style list-style- min-height orphans overflow-wrap page page-break- \
+    pointer-events punctuation- quotes row-gap size so-language tab-interval tab-size tab-stops \
     text-align text-align- text-autospace text-decoration- text-justify text-overflow text-rendering text-transform \
     text-underline text-underline- text-wrap transform-origin transition transition- unicode-bidi user-select \
     v-text-anchor valign white-space- widows word-break word-wrap writing-mode \
@@ -27,6 +27,8 @@ const FAR_PIXELS: f32 = 1700.0;
 pub const COVERING_PIXELS: f32 = 9.0;
 /// Ink that is less opaque may be too faint.
 const LEAST_OPACITY: f32 = 0.3;
+/// A narrower gap may stand within a word.
+pub const WORD_GAP_PIXELS: f32 = 4.0;
 pub const USUAL_FONT_PIXELS: f32 = 16.0;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,7 +89,16 @@ pub enum Effect {
     Clips,
     /// Its lines may be of any length.
     Unwrapped,
+    /// Its lines are too low for their letters.
+    Flat,
+    /// Its cells do not widen for their text.
+    FixedColumns,
     Width(f32),
+    LeastWidth(f32),
+    /// It stands in a line, but has a width of its own.
+    InlineBox,
+    /// A margin or padding that is as wide as a space.
+    Gap(Side),
     Height(f32),
     Display(Display),
     Raises,
@@ -129,10 +140,16 @@ fn known(property: &str, value: &[Part]) -> Option<Vec<Effect>> {
                 Display(self::Display::Box)
             }
             "inline" => Display(self::Display::Inline),
-            "inline-block" | "inline-table" | "contents" | "table-caption" | "table-footer-group"
-            | "table-header-group" | "table-row-group" | "inherit" => return Some(Vec::new()),
+            "inline-block" | "inline-table" => InlineBox,
+            "contents" | "table-caption" | "table-footer-group" | "table-header-group"
+            | "table-row-group" | "inherit" => return Some(Vec::new()),
             _ => Hides,
         },
+        "float" if word == "right" => Display(self::Display::Box),
+        "color-scheme" => return when(has("dark") && !has("light"), Hides),
+        "table-layout" => return when(word == "fixed", FixedColumns),
+        "min-width" => LeastWidth(length().unwrap_or(0.0)),
+        "line-height" => return when(is_flat(&value[0]), Flat),
         "float" => return when(word == "left", Display(self::Display::Floated)),
         "visibility" => return when(!["visible", "inherit"].contains(&word), Hides),
         "mso-hide" => return when(word == "all", Hides),
@@ -200,6 +217,10 @@ fn near(part: &Part) -> Option<f32> {
     pixels.filter(|it| it.abs() < FAR_PIXELS && !matches!(part, Part::Share(share) if *share >= 1.0))
 }
 
+fn is_flat(line_height: &Part) -> bool {
+    matches!(line_height, Part::Number(..0.3) | Part::Share(..0.3) | Part::Ems(..0.3) | Part::Pixels(..5.0))
+}
+
 fn is_legible_factor(part: &Part) -> bool {
     matches!(part, Part::Number(factor) | Part::Share(factor) if *factor >= 0.5)
 }
@@ -233,6 +254,7 @@ fn spacing(is_margin: bool, part: &str, value: &[Part]) -> Option<Vec<Effect>> {
     let mut effects =
         Vec::from_iter(lengths.iter().any(|it| *it > 0.0).then_some(Effect::Display(Display::Spaced)));
     for ((_, side), length) in SIDES.into_iter().zip(by_side).filter(|(_, length)| *length != 0.0) {
+        effects.extend((length >= WORD_GAP_PIXELS).then_some(Effect::Gap(side)));
         effects.extend(match side {
             _ if is_margin => Some(Effect::Margin(side, length)),
             Side::Left => Some(Effect::LeftPadding(length)),
@@ -248,7 +270,8 @@ fn background(property: &str, value: &[Part]) -> Vec<Effect> {
         Part::Word(word) => "none auto inherit initial unset repeat no-repeat scroll left top center"
             .split(' ')
             .any(|it| it == word),
-        part => pixels(part).is_some(),
+        // An old page may write black as `000000`.
+        part => property != "background-color" && pixels(part).is_some(),
     };
     match Vec::from_iter(value.iter().filter(|it| !is_plain(it)).map(Part::colour))[..] {
         [] if property == "background-image" => Vec::new(),

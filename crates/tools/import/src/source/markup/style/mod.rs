@@ -8,6 +8,7 @@ mod css;
 mod effects;
 mod fonts;
 mod hints;
+mod office;
 mod setting;
 mod tree;
 
@@ -18,7 +19,8 @@ use scraper::ElementRef;
 pub use self::fonts::Font;
 use self::{
     css::{Declaration, Sheets, Target},
-    effects::{Display, Effect},
+    effects::{Display, Effect, Side, WORD_GAP_PIXELS},
+    office::OfficeStyles,
     setting::{Rank, Setting, Shape, Style},
 };
 use super::{
@@ -36,6 +38,9 @@ pub struct Look {
     pub raises: bool,
     pub strikes: bool,
     pub font: Font,
+    /// It keeps room for a space on that side.
+    pub has_gap_before: bool,
+    pub has_gap_after: bool,
     display: Display,
 }
 
@@ -83,10 +88,11 @@ impl Looks {
     }
 
     fn follow(&mut self, root: ElementRef, rules: &[(Vec<Target>, Vec<Style>)], events: &[Event]) {
+        let office = OfficeStyles::of(root);
         let mut waiting = vec![(*root, Rc::new(Setting::default()), Display::Usual)];
         while let Some((node, mut setting, mut display)) = waiting.pop() {
             if let Some(element) = ElementRef::wrap(node) {
-                let (own, look) = self.visit(element, &setting, rules, events);
+                let (own, look) = self.visit(element, &setting, rules, &office, events);
                 let is_box = display == Display::Boxes && look.display < Display::Box;
                 if let Some(slot) = tree::event_of(element).and_then(|it| self.of_events.get_mut(it)) {
                     *slot = Look { display: if is_box { Display::Box } else { look.display }, ..look };
@@ -96,7 +102,7 @@ impl Looks {
             for number in tree::texts_of(node) {
                 let Some(Event::Text(text) | Event::CaseName(text)) = events.get(number) else { continue };
                 self.of_events[number].font = setting.font;
-                if let Some(cause) = setting.doubt() {
+                if let Some(cause) = setting.doubt(text) {
                     self.note(Fault::Hidden { text: text.clone(), cause });
                 } else if setting.may_cover() && effects::has_bar(text) && text.trim().chars().count() > 1 {
                     self.note(Fault::Cover(text.clone()));
@@ -111,10 +117,11 @@ impl Looks {
         element: ElementRef,
         parent: &Setting,
         rules: &[(Vec<Target>, Vec<Style>)],
+        office: &OfficeStyles,
         events: &[Event],
     ) -> (Setting, Look) {
         let name = element.value().name();
-        let mut own = styles(&css::declarations(&hints::hints(element)), Rank::Hint);
+        let mut own = styles(&css::declarations(&(office.css(element) + &hints::hints(element))), Rank::Hint);
         let mut beside = Vec::new();
         for (target, styles) in
             rules.iter().flat_map(|(targets, styles)| targets.iter().map(move |it| (it, styles)))
@@ -153,6 +160,13 @@ impl Looks {
         if let Some(cause) = hints::hiding(element) {
             setting.hide(cause.into());
         }
+        // A column's styles reach its cells, which are not its children.
+        if ["col", "colgroup"].contains(&name)
+            && parent.doubt("").is_none()
+            && let Some(cause) = setting.doubt("")
+        {
+            self.note(Fault::Hidden { text: format!("<{name}>"), cause });
+        }
         let has = |styles: &[Style], effect| styles.iter().any(|it| it.effect == effect);
         if (setting.may_cover() && (has(&own, Effect::Opaque) || hints::is_opaque(name)))
             || (has(&beside, Effect::Opaque) && setting.styled(&beside, Shape::Inline, false).may_cover())
@@ -160,7 +174,15 @@ impl Looks {
             self.note(Fault::Cover(format!("<{name}>")));
         }
         let (raises, strikes) = (has(&own, Effect::Raises), has(&own, Effect::Strikes));
-        (setting, Look { raises, strikes, font: Font::Usual, display: display.unwrap_or_default() })
+        let display = display.unwrap_or_default();
+        let has_gap = |side| display != Display::Floated && sure().any(|it| *it == Effect::Gap(side));
+        let is_tab = sure().any(|it| *it == Effect::InlineBox)
+            && display != Display::Floated
+            && sure().any(|it| {
+                matches!(it, Effect::Width(WORD_GAP_PIXELS..) | Effect::LeastWidth(WORD_GAP_PIXELS..))
+            });
+        let (has_gap_before, has_gap_after) = (has_gap(Side::Left), has_gap(Side::Right) || is_tab);
+        (setting, Look { raises, strikes, font: Font::Usual, has_gap_before, has_gap_after, display })
     }
 }
 
@@ -174,6 +196,14 @@ fn sheets(events: &[Event]) -> Sheets {
                 if value("rel").contains("stylesheet") {
                     sheets.link(&value("href"), &value("media"));
                 }
+            }
+            Event::Open(name, tag)
+                if name == "meta" && attribute(tag, "name").is_some_and(|it| it == "color-scheme") =>
+            {
+                sheets.add(
+                    &format!(":root{{color-scheme:{}}}", attribute(tag, "content").unwrap_or_default()),
+                    "",
+                );
             }
             _ => {}
         }

@@ -17,6 +17,8 @@ const LEAST_FONT_PIXELS: f32 = 3.0;
 const MARGIN_PIXELS: f32 = 100.0;
 /// A narrower box that cuts off its overflow may cut off words.
 const LEAST_CLIPPED_PIXELS: f32 = 100.0;
+/// The usual width of a letter.
+const LETTER_EMS: f32 = 0.5;
 /// Text that is placed further from the right or the bottom may pass the other edge.
 const FURTHEST_PIXELS: f32 = 600.0;
 
@@ -72,6 +74,14 @@ pub struct Setting {
     is_on_ground: bool,
     /// It keeps room for a placed child, as the footers of EDGAR's pages do.
     is_frame: bool,
+    /// It or an ancestor is one that placed elements are measured from.
+    is_anchored: bool,
+    has_fixed_columns: bool,
+    /// The least width of it and the boxes around it.
+    width: f32,
+    /// That of the innermost box that cuts off its overflow, with the style that says so.
+    clip: Option<(f32, Rc<str>)>,
+    is_unwrapped: bool,
     /// The style or element that may hide all text here.
     hiding: Option<Rc<str>>,
 }
@@ -89,6 +99,11 @@ impl Default for Setting {
             is_behind: false,
             is_on_ground: false,
             is_frame: false,
+            is_anchored: false,
+            has_fixed_columns: false,
+            width: f32::INFINITY,
+            clip: None,
+            is_unwrapped: false,
             hiding: None,
         }
     }
@@ -119,8 +134,11 @@ impl Setting {
             Effect::FontSize { pixels, of_parent } => Some(pixels + of_parent * self.font_pixels),
             _ => None,
         });
+        // A rule that may not apply changes no letter.
         let font = possible(
-            styles,
+            &Vec::from_iter(
+                styles.iter().filter(|it| it.is_sure && matches!(it.effect, Effect::Font(_))).cloned(),
+            ),
             self.font,
             |_, later| later,
             |effect| match effect {
@@ -136,14 +154,36 @@ impl Setting {
                 }
             });
         let mut own = Self { ink, ground, font_pixels, font, indent, ..self.clone() };
+        own.confine(styles, shape);
         own.place(styles, shape, self.is_frame && is_alone);
         own
+    }
+
+    /// Notes the room that its text has. The box that cuts text off need not be the one that is too small.
+    fn confine(&mut self, styles: &[Style], shape: Shape) {
+        let has = |effect| styles.iter().any(|it| it.effect == effect);
+        self.has_fixed_columns |= has(Effect::FixedColumns);
+        self.is_unwrapped |= has(Effect::Unwrapped);
+        if shape == Shape::Table && !self.has_fixed_columns {
+            return;
+        }
+        for style in styles {
+            if let Effect::Width(pixels) = style.effect
+                && (shape != Shape::Inline || has(Effect::InlineBox))
+            {
+                self.width = self.width.min(pixels);
+            }
+        }
+        if let Some(style) = styles.iter().find(|it| it.effect == Effect::Clips) {
+            self.clip = Some((self.width, style.written.clone()));
+        }
     }
 
     fn place(&mut self, styles: &[Style], shape: Shape, is_framed: bool) {
         let has = |effect| styles.iter().any(|it| it.effect == effect);
         let (is_placed, is_relative) = (has(Effect::Placed), has(Effect::Relative));
         let is_cut = has(Effect::Clips) && shape != Shape::Table;
+        let is_cut_block = is_cut || (self.clip.is_some() && shape == Shape::Block);
         let (mut margin, mut padding, mut offset) = (None::<f32>, None::<f32>, None::<f32>);
         let lower =
             |least: &mut Option<f32>, pixels: f32| *least = Some(least.map_or(pixels, |it| it.min(pixels)));
@@ -158,7 +198,9 @@ impl Setting {
                 Effect::Width(pixels) => {
                     hides = is_cut && (pixels < LEAST_CLIPPED_PIXELS || has(Effect::Unwrapped))
                 }
-                Effect::Height(_) => hides = is_cut,
+                Effect::Height(pixels) => hides = is_cut || (is_cut_block && pixels < COVERING_PIXELS),
+                Effect::Flat => hides = is_cut_block,
+                Effect::Placed => hides = self.clip.is_some() && self.is_anchored && !is_framed,
                 Effect::Indent(pixels) => hides = has(Effect::Clips) && pixels > MARGIN_PIXELS,
                 Effect::Level(level) if is_placed || is_relative => {
                     self.is_behind = level < 0.0;
@@ -177,6 +219,9 @@ impl Setting {
                 Effect::Offset(side, pixels) if is_placed || is_relative => {
                     moves = pixels.abs() > COVERING_PIXELS;
                     match side {
+                        Side::Left | Side::Top if is_placed && !self.is_anchored && moves && pixels < 0.0 => {
+                            hides = true
+                        }
                         Side::Left => lower(&mut offset, pixels),
                         Side::Right if is_relative => lower(&mut offset, -pixels),
                         Side::Top => hides = pixels < -MARGIN_PIXELS,
@@ -192,6 +237,7 @@ impl Setting {
                 self.hide(written.clone());
             }
         }
+        self.is_anchored |= is_placed || is_relative;
         self.is_on_ground |= has(Effect::Opaque);
         self.left += [margin, padding, offset].into_iter().flatten().sum::<f32>();
     }
@@ -205,10 +251,18 @@ impl Setting {
         self.is_moved && !self.is_behind
     }
 
-    /// Why text here is not known to be seen.
-    pub fn doubt(&self) -> Option<String> {
+    /// The style that may cut off some of this text.
+    fn cutting(&self, text: &str) -> Option<&Rc<str>> {
+        let (room, cause) = self.clip.as_ref()?;
+        let runs = text.split(|it: char| it.is_whitespace() && (it == '\n' || !self.is_unwrapped));
+        let letters = runs.map(|it| it.trim().chars().count()).max().unwrap_or(0);
+        (letters as f32 * self.font_pixels * LETTER_EMS > *room).then_some(cause)
+    }
+
+    /// Why this text is not known to be seen here.
+    pub fn doubt(&self, text: &str) -> Option<String> {
         let contrast = (self.ink.0 - self.ground.1).max(self.ground.0 - self.ink.1);
-        Some(match &self.hiding {
+        Some(match self.hiding.as_ref().or(self.cutting(text)) {
             Some(cause) => format!("`{cause}`"),
             None if contrast < LEAST_CONTRAST => "a colour like its background's".into(),
             None if self.font_pixels < LEAST_FONT_PIXELS => "a tiny size".into(),
