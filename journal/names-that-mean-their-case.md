@@ -29,11 +29,43 @@ These are 200 cases that five or more opinions cite, each sought by a name that 
 
 Reading the first run's worst cases showed two faults that no made-up test had:
 
-- Orders share a page, and each has that page's citation in its caption. `Wilson v. United States` counted 595, of which only 173 had the name. Filings that have a lent citation as their own are now left out.
-  One gap remains in a chain: such a filing that also cites another namesake, without its name, begins to match unlisted if the order on its page is sealed.
+- Orders share a page, and each has that page's citation in its caption. `Wilson v. United States` counted 595, of which only 173 had the name. A lent citation now does not find a filing that has it as its own.
 - The pages `278-279` have a docket number's shape, and matched by themselves.
 
-An `&` that is read as AND keeps that reading. One such name, `Washington, Alexandria & Georgetown Steam Packet Co. v. Sickles`, is 6,086 of the 11,482. Requiring the name as well was tried and undone: `understood` then has an operator, and gave another count when it was sent again.
+### Orders that share a page
+
+At first, a filing that owned any lent citation was left out altogether. If it also cited another namesake, it was missed, and began to match when the order on its page was sealed. No chain of `since` listed it then.
+
+| Option | Verdict |
+| --- | --- |
+| List such filings again after a seal | Not built. It adds a mechanism, and the first count stays wrong |
+| Leave nobody out | 595 hits for 173 |
+| The gateway sends each citation with its owners | Not built. It is up to 1,024 rounds |
+| The shard tests each citation against the filing's own field | Chosen. A match depends on the filing and the citation alone, so a seal only takes away. A count also needs one round less |
+
+### Ampersands
+
+An `&` was an operator between loose words if the party had more words after it than before. `Washington, Alexandria & Georgetown Steam Packet Co. v. Sickles` then needed any one word of each side, and was 6,086 of the 11,482 above.
+Requiring the name as well had been tried, and undone because `understood` gave another count. It would also have found no citations. So the rule is gone: such an `&` is the name's, with the warning `two_readings`.
+The price is that `Advertising & New York Times Co. v. Sullivan` does not require its first word. A listed legal subject there is still refused.
+
+Real titles with `&` or `and` were then pasted in eight forms, and counted against their own words scattered. That showed three more causes:
+
+- Two names with a semicolon between them lost their `&` to the operator.
+- A caption's `AND` in capitals is an operator. There the name is now required too, and `understood` is the text as it was sent.
+- A name ended at `, Individually and as Trustee`, whose words then matched by themselves.
+
+Of 491 titles as they stand, 7 still match their scattered words, and 21 in lower case, where nothing shows the end of a caption. In 13, an `&` or a quote makes an operator query, as in `Furst & Thomas v. Brewster`, which has the shape of `Miranda & Terry v. Ohio`.
+
+### Initials
+
+`E. I.` is one word, so the 25 single letters that might precede a party did not cover it.
+
+| Option | Verdict |
+| --- | --- |
+| Any one word | Not built. `United States v. Leon` would count `Ruiz-Leon` |
+| A mark for initials | Not built. Every `U.S.` would be stored twice |
+| Every pair of letters but `De`, `St` and the like, and any word where two of the party's follow | Chosen |
 
 ## Questions
 
@@ -51,6 +83,8 @@ Two names agree if each party shares a telling word, in either order. The test i
 | --- | --- | --- | --- |
 | Tuning | 20,794 | 553 (2.7%) | 97.1% |
 | Other cases | 20,092 | 371 (1.8%) | 95.4% |
+
+A tester later found that the `In re` of a title passed for initials, and so for any party, and that one shared word made `Board of Trustees` the `Board of Education`. The figures are from before those fixes.
 
 Most of the false alarms that were read are companion cases, misprints in the name or the citation, and titles in initials.
 

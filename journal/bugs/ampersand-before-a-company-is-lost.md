@@ -11,7 +11,9 @@ The name's words then stay loose, as in 0.4.0, which loses no filing about `Jone
 
 **Tried.** Refusing that shape also refused real titles that 0.4.0 had answered.
 
-**Test.** `an_ampersand_beside_a_legal_subject_is_no_part_of_a_name`, and `an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_before_it`.
+**Later.** That second rule was [removed](../names-that-mean-their-case.md#ampersands), since it made counts wrong.
+
+**Test.** `an_ampersand_beside_a_legal_subject_is_no_part_of_a_name`, and `an_ampersand_in_a_companys_name_is_refused_only_beside_a_legal_subject`.
 
 **Cost.** A list of words to keep. Of 3,203 titles of the Supreme Court with `&`, 111 were refused and about 17 still are, most for an `OR`.
 

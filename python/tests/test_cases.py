@@ -96,6 +96,42 @@ def test_an_order_on_the_named_ones_page_does_not_cite_it(url, client, asked):
     assert (sorted(ids([page])), page.total or 2) == (["Ash v. Elm", "citing"], 2)
 
 
+def test_an_order_on_one_namesakes_page_may_cite_another_and_no_seal_changes_that(url, client):
+    def order(id, title, page, more=""):
+        return filing(id, f"401 U.S. {page}. Denied. {more}", title=title, citation=f"401 U.S. {page}")
+
+    namesakes = [order("first", "Fir v. Larch", 901), order("second", "Fir v. Larch", 950)]
+    mates = [order("mate", "Bay v. Box", 901), order("citing mate", "Gum v. Ivy", 901, "See 401 U.S. 950.")]
+    load(url, namesakes + mates)
+
+    def listed(**asked):
+        page = client.search("Fir v. Larch", ranking="legal", total=True, **asked)
+        assert page.total == len(page.hits)
+        return set(ids([page]))
+
+    at = client.search("Fir").at
+    chain = listed(since="0.0.0")
+    assert chain == listed() == {"first", "second", "citing mate"}
+    seal(url, "first")
+    assert (listed(), listed(since=at)) == ({"second", "citing mate"}, set())
+
+
+@pytest.mark.parametrize("asked", [{"total": True}, {"since": "0.0.0"}])
+def test_a_name_with_an_ampersand_means_its_case(url, client, asked):
+    name = "Washington, Alexandria & Georgetown Steam Packet Co. v. Sickles"
+    texts = {"packet": f"See {name}.", "by page": "See 72 U.S. 580.", "boat": "Washington had a steam packet."}
+    load(url, [filing(name, citation="72 U.S. 580"), *(filing(*it) for it in texts.items())])
+    page = client.search(name, ranking="legal", **asked)
+    assert (set(ids([page])), codes(page)) == ({name, "packet", "by page"}, ["two_readings"])
+    assert ids([client.search(page.understood, ranking="legal", **asked)]) == ids([page])
+
+
+def test_a_name_counts_the_filings_that_give_its_partys_initials(url, client):
+    texts = {"spaced": "Continental Baking v. E. I. du Pont", "tight": "Continental Baking v. E.I. du Pont"}
+    load(url, [filing(*it) for it in (texts | {"unlike": "Continental Baking v. du Bois"}).items()])
+    assert set(ids([client.search("Continental Baking v. du Pont", total=True)])) == set(texts)
+
+
 def test_a_named_case_that_comes_late_brings_those_that_cite_it(url, client):
     load(url, [filing("brief", "See 392 U.S. 1."), filing("noise", "Terry v. Adams, in Ohio")])
     first = client.search("Terry v. Ohio", ranking="legal", since="0.0.0")

@@ -30,9 +30,10 @@ pub struct Since {
 /// What counts as matching a text that it lacks, because the legal ranking finds it. The filter binds it too.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Further {
+    /// Each finds any one of some citations.
     pub keyword: Vec<KeywordStage>,
-    /// Those stages do not find these.
-    pub except: Vec<DocKey>,
+    /// A citation does not find a document that has it in this field, as its own.
+    pub own_citations: Option<String>,
     pub keys: Vec<DocKey>,
 }
 

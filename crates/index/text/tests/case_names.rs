@@ -189,16 +189,7 @@ fn an_ampersand_before_a_companys_name_is_not_lost() {
 }
 
 #[test]
-fn an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_before_it() {
-    for text in [
-        "Advertising & New York Times Co. v. Sullivan",
-        "Jones & Laughlin Steel Corp. v. Pfeifer",
-        "jones & laughlin steel corp. v. pfeifer",
-    ] {
-        let query = parse(text);
-        assert!(query.matches(text) && !query.matches(text.split_once('&').unwrap().1), "{text}");
-        assert!(parse(&format!("\"{text}\"")).matches(text), "{text}");
-    }
+fn an_ampersand_in_a_companys_name_is_refused_only_beside_a_legal_subject() {
     for text in [
         "Libel & New York Times Co. v. Sullivan",
         "libel & new york times co. v. sullivan",
@@ -215,6 +206,8 @@ fn an_ampersand_that_may_part_a_subject_from_a_companys_name_requires_what_is_be
     }
     for name in [
         "Procter & Gamble Co. v. United States",
+        "Jones & Laughlin Steel Corp. v. Pfeifer",
+        "jones & laughlin steel corp. v. pfeifer",
         "Life & Casualty Ins. Co. of Tenn. v. McCray",
         "Chicago & North Western R. Co. v. Kalo",
         "Grable & Sons Metal Products, Inc. v. Darue",

@@ -111,6 +111,80 @@ fn a_name_matches_only_where_both_parties_stand_beside_a_versus() {
 }
 
 #[test]
+fn initials_may_stand_before_the_second_party() {
+    let cases = [
+        (
+            "Pollard v. du Pont",
+            "Pollard v. E. I. du Pont | Pollard v. E.I. du Pont",
+            "Pollard v. W. E. B. du Bois",
+        ),
+        ("Helvering v. Reynolds", "Helvering v. R.J. Reynolds | Helvering v. R Reynolds", "Helvering v. Ann"),
+        (
+            "Commissioner v. Lake",
+            "Commissioner v. P. G. Lake | Commissioner v. P.G. Lake",
+            "Doe v. P. G. Lake",
+        ),
+        (
+            "Schechter v. Mechling",
+            "Schechter v. W. E. B. Mechling | Schechter v. N. V. Mechling",
+            "Schechter v. Ohio. Mechling said",
+        ),
+        ("Pink v. Highway Express", "Pink v. A.A.A. Highway Express", "Pink v. Interstate Highway Patrol"),
+        ("Doe v. Mechling Co.", "Doe v. A.L. Mechling Co.", "Doe v. Ohio. Mechling said"),
+        ("In re Linahan", "In re J.P. Linahan, Inc.", "J.P. Linahan, Inc."),
+        ("United States v. Leon", "U.S. v. A.B. Leon", "U.S. v. De Leon | U.S. v. Ruiz-Leon"),
+        ("United States v. Nixon", "United States v. Richard M. Nixon", "United States v. Mitchell. Nixon"),
+        ("Cohens v. Virginia", "Cohens v. Virginia", "Cohens v. W. Virginia"),
+    ];
+    assert_matches(&cases, false);
+}
+
+#[test]
+fn no_part_of_a_pasted_name_matches_by_itself() {
+    let cases = [
+        (
+            "Jones & Laughlin Steel Corp. v. Pfeifer",
+            "Jones & Laughlin Steel Corp. v. Pfeifer | Jones and Laughlin v. Pfeifer",
+            "Jones sold steel | Jones v. Doe",
+        ),
+        ("Chicago & N.W. Ry. v. Smith", "Chicago & N. W. R. Co. v. Smith", "Chicago v. Doe; Smith"),
+        (
+            "United States v. Colgate & Co.; Leonard & Leonard v. Earle",
+            "U.S. v. Colgate | Leonard v. Earle",
+            "Leonard Co. v. United States",
+        ),
+        ("alabama v. king & boozer, 314 u.s. 1", "See 314 U.S. 1 | Alabama v. King & Boozer", "A boozer"),
+        (
+            "United States v. Merchants & Mfrs. Traffic Assn. of Sacramento",
+            "U.S. v. Merchants & Manufacturers Traffic Assn.",
+            "Traffic of Sacramento",
+        ),
+        (
+            "Olympic Airways v. Husain, Individually, and as Personal Representative",
+            "Olympic Airways v. Husain",
+            "A personal representative",
+        ),
+        ("Miranda v. Arizona, supra, at 444", "Miranda v. Arizona", "Terry, supra, at 444"),
+        ("Miranda v. Arizona as to Texas", "Miranda v. Arizona | Texas", "In Ohio"),
+        (
+            "Continental Ore Co. v. Union Carbide",
+            "Continental Ore Co. v. Union Carbide",
+            "Doe v. Union Carbide",
+        ),
+        ("Ex parte Young", "Ex parte Young", "It was heard ex parte. Young people came"),
+        ("Chevron v. Natural Resources Defense Council", "Chevron v. Natural Res. Def. Council", "Chevron"),
+    ];
+    assert_matches(&cases, false);
+}
+
+#[test]
+fn a_caption_whose_and_is_an_operator_needs_its_name_too() {
+    let caption = "BANK OF COLUMBIA V. JACOB WHITE, DAVID CUMMINS, AND ROBERT BENNEFIL";
+    let (query, ..) = meaning(caption, false, false);
+    assert!(query.matches(caption) && !query.matches("Robert went to the bank."));
+}
+
+#[test]
 fn a_full_citation_matches_its_citation_and_its_name_but_no_namesake() {
     let matching =
         "See 508 U. S. 223 | Smith v. United States, supra | Smith v. United States, 508 U.S., at 230";
@@ -202,6 +276,11 @@ fn a_name_differs_from_a_title_only_if_a_party_does() {
         ("384 U.S. 436, In re Gault", "Miranda v. Arizona", false),
         ("Acme Oil Co. v. United States, 1 U.S. 1", "Venn Oil Co. v. United States", false),
         ("United States v. Smith, 1 U.S. 1, 2 S. Ct. 2", "United States v. Jones", false),
+        ("In re Gault, 397 U.S. 358", "In re Winship", false),
+        ("Smith v. Jones, 397 U.S. 358", "In the Matter of Winship", false),
+        ("Brown v. Board of Trustees, 347 U.S. 483", "Brown v. Board of Education", false),
+        ("Brown v. Board of Ed., 347 U.S. 483", "Brown v. Board of Education of Topeka", true),
+        ("Ex parte Winship, 397 U.S. 358", "In re Winship", true),
         ("Arizona v. Mirenda, 384 U.S. 436", "Miranda v. Arizona", true),
         ("Labor Board v. Gissel Co., 395 U.S. 575", "NLRB v. Gissel Packing Co.", true),
         ("Railroad Co. v. Tompkins, 304 U.S. 64", "Erie R. Co. v. Tompkins", true),

@@ -161,6 +161,7 @@ fn an_ampersand_with_two_readings_gets_the_likelier_and_is_reported() {
         ("Reves v. Ernst & Young (1990)", false, name),
         ("Roe v. Wade & Medical Board", false, name),
         ("Press & Gannett Co. v. DePasquale", false, name),
+        ("Advertising & New York Times Co. v. Sullivan", false, name),
         ("Miranda v. Arizona & Escobedo", true, operator),
         ("Roe v. Wade & Justice Blackmun", true, operator),
         ("hishon v. king & spalding", true, operator),

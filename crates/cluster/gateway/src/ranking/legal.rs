@@ -50,6 +50,10 @@ impl Reading {
 
     /// As it is taken when it is counted, sorted or followed, if that differs.
     pub fn as_meant(&self, text: &str, syntax: Syntax, manner: Manner, is_followed: bool) -> Option<Self> {
+        // Beside a field, a name is an item already.
+        if manner.is_operand {
+            return None;
+        }
         let Meaning { query, titles } = Meaning::of(text, syntax, &self.query, is_followed)?;
         let mut meant = Self::new(text, syntax, query, manner, self.legal.is_some());
         if let Some(legal) = &mut meant.legal {

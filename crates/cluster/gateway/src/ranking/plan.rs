@@ -219,7 +219,7 @@ impl Plan {
         let sort = exhaustive.as_deref().and_then(|exhaustive| exhaustive.sort.as_ref());
         let since = exhaustive.as_deref().and_then(|exhaustive| exhaustive.since);
         let is_legal = request.ranking == Some(Ranking::Legal);
-        let (query, understood) = read.map_err(refusal)?.unzip();
+        let (query, mut understood) = read.map_err(refusal)?.unzip();
         let order = match sort {
             Some(sort) => (Some(sort), None),
             None => (None, Some((&vector, &tokens, candidates, exact))),
@@ -240,6 +240,10 @@ impl Plan {
             reading.as_mut().filter(|_| exhaustive.is_some() || began_as_meant == Some(true))
             && let Some(meant) = written.as_meant(text, syntax, manner, since.is_some())
         {
+            // Written out with its operators, a caption would have no name to mean.
+            if written.query.binds() {
+                understood = Some(text.into());
+            }
             match began_as_meant {
                 Some(false) => counted = Some(meant),
                 _ => (*written, cursors) = (meant, cursors_if(true)),

@@ -12,6 +12,7 @@ use tidemark_core::{DocKey, Filter, Index, PerIndex, Timestamp};
 use tidemark_keyword::{Source, matching_rows};
 use tidemark_requests::{Further, KeywordStage, Selection};
 use tidemark_segment::Stopped;
+use tidemark_text::Query;
 
 use super::{Reader, check, needs::Needs};
 use crate::{
@@ -36,6 +37,14 @@ impl Selected {
     pub fn count(&self) -> usize {
         self.rows.iter().map(|rows| rows.count_ones(..)).sum()
     }
+}
+
+fn are_clear(rows: &[FixedBitSet]) -> bool {
+    rows.iter().all(FixedBitSet::is_clear)
+}
+
+fn add_rows(rows: &mut [FixedBitSet], more: Vec<FixedBitSet>) {
+    rows.iter_mut().zip(more).for_each(|(rows, more)| *rows |= more);
 }
 
 impl Reader<'_> {
@@ -204,12 +213,19 @@ impl Reader<'_> {
         found: &mut [FixedBitSet],
         stop: &dyn Fn() -> bool,
     ) -> Result<(), Stopped> {
-        let except = self.documents.table.find_all(further.except.iter().copied());
-        let except = Vec::from_iter(self.keyword_rows(except.into_iter().flatten()));
         for stage in &further.keyword {
             let mut more = self.with_text(among, stage, stop)?;
-            except.iter().for_each(|&Location { segment, row }| more[segment].remove(row as usize));
-            found.iter_mut().zip(more).for_each(|(found, more)| *found |= more);
+            if let Some(field) = &further.own_citations {
+                let owners = self.take_owners(&mut more, field, &stage.query, stop)?;
+                // An owner of one citation may still cite another.
+                for query in stage.query.each_citation().filter(|_| !are_clear(&owners)) {
+                    let mut others = owners.clone();
+                    self.take_owners(&mut others, field, &query, stop)?;
+                    let one = KeywordStage { query: query.into(), ..stage.clone() };
+                    add_rows(&mut more, self.with_text(&others, &one, stop)?);
+                }
+            }
+            add_rows(found, more);
         }
         let ordinals = self.documents.table.find_all(further.keys.iter().copied());
         for Location { segment, row } in self.keyword_rows(ordinals.into_iter().flatten()) {
@@ -218,6 +234,30 @@ impl Reader<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Moves out the rows whose `field` matches the query.
+    fn take_owners(
+        &self,
+        rows: &mut [FixedBitSet],
+        field: &str,
+        query: &Query,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<FixedBitSet>, Stopped> {
+        let mut all = Vec::with_capacity(rows.len());
+        for (segment, rows) in self.keyword.snapshot.segments.iter().zip(rows) {
+            let mut owners = FixedBitSet::with_capacity(rows.len());
+            if !rows.is_clear()
+                && let Some(words) = segment.format.fields.words(field, &|| check(stop))?
+            {
+                let values = words.matching(query, &|| check(stop))?;
+                let having = values.into_iter().flat_map(|value| words.rows(value)).map(|row| row as usize);
+                owners.extend(having.filter(|&row| rows.contains(row)));
+                rows.difference_with(&owners);
+            }
+            all.push(owners);
+        }
+        Ok(all)
     }
 
     /// The rows of those documents that the keyword index holds.

@@ -65,8 +65,23 @@ pub(crate) fn first_in_doubt(pieces: &[Piece<'_>]) -> Option<usize> {
         .map(|at| pieces[at].place.start)
 }
 
-/// Whether the query names just one case, and each `&` stands in the name of a company, as in `coal & coke co. v. ohio`.
+/// Those of the query's stretches between semicolons that have an `&`.
+fn stretches<'a, 'q>(pieces: &'a [Piece<'q>]) -> impl Iterator<Item = &'a [Piece<'q>]> {
+    let all = pieces.chunk_by(|_, next| !next.gap.contains(';'));
+    all.filter(|stretch| stretch.iter().any(|piece| piece.role == Role::Ampersand))
+}
+
+/// Whether no `&` can stand between two cases.
+pub(crate) fn are_beside_one_case(pieces: &[Piece<'_>]) -> bool {
+    names_one_case(pieces) || stretches(pieces).all(names_one_case)
+}
+
+/// Whether each `&` stands in the name of a company that is a party, as in `coal & coke co. v. ohio`.
 pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
+    stretches(pieces).all(is_one_case_of_companies)
+}
+
+fn is_one_case_of_companies(pieces: &[Piece<'_>]) -> bool {
     let has_capitals = pieces.iter().any(Piece::has_capital);
     let is_in_company = |at: usize| {
         let (Some(before), [after, ..]) = (pieces[..at].last(), &pieces[at + 1..]) else { return false };
@@ -74,11 +89,16 @@ pub(crate) fn are_in_companies(pieces: &[Piece<'_>]) -> bool {
         let is_in_party =
             |piece: &&Piece<'_>| (piece.is_loose() || piece.role == Role::Ampersand) && !piece.is(VERSUS);
         let mut later = pieces[at + 2..].iter().take_while(is_in_party);
-        // No `v.` ends the last party's name, so only a company's ending tells it from a subject that follows.
+        let next = pieces.get(at + 2 + later.clone().count());
+        let is_cited = next.is_some_and(|it| it.role == Role::Citation(Kind::Report) && it.gap.contains(','));
+        // No `v.` ends the last party's name. Only its citation, a company's ending or a body's capital tells it from a subject.
+        let is_body =
+            |piece: &Piece<'_>| [SUFFIXES, BODIES, OTHER_BODIES].iter().any(|words| piece.is(words));
         let is_bounded = pieces[at..].iter().any(|piece| piece.is(VERSUS))
-            || later.clone().last().is_none_or(|last| last.is(SUFFIXES));
-        let is_company = is_plainly_in_company(pieces, at)
-            || later.any(|piece| [SUFFIXES, BODIES, OTHER_BODIES].iter().any(|words| piece.is(words)));
+            || is_cited
+            || later.clone().last().is_none_or(|last| last.is(SUFFIXES))
+            || later.clone().take_while(|it| it.has_capital() && !is_subject(it)).any(is_body);
+        let is_company = is_plainly_in_company(pieces, at) || is_cited || later.any(is_body);
         ends_a_firm(pieces, at)
             || (is_of_name(before) && (after.is(SUFFIXES) || (is_of_name(after) && is_company && is_bounded)))
     };
@@ -109,22 +129,7 @@ fn is_beside_subject(pieces: &[Piece<'_>], at: usize) -> bool {
     }
 }
 
-/// Whether an `&` may as well stand between a subject and a whole name: the first party has two full words after
-/// it, and more than before it. `Libel & Ford Motor Co. v. Doe` has the shape of `Jones & Laughlin Steel Corp. v. Doe`.
-pub(crate) fn has_two_readings(pieces: &[Piece<'_>]) -> bool {
-    let party = &pieces[..pieces.iter().position(|piece| piece.is(VERSUS)).unwrap_or(0)];
-    let Some(at) = party.iter().position(|piece| piece.role == Role::Ampersand) else { return false };
-    let is_ending =
-        |piece: &Piece<'_>| [SUFFIXES, BODIES, OTHER_BODIES, PARTNERS].iter().any(|words| piece.is(words));
-    let name = party[at + 1..].iter().take_while(|piece| !is_ending(piece));
-    let full_words = name.filter(|piece| piece.is_loose() && !piece.is_dotted()).count();
-    // With a citation, the name only improves the rank, and is likely to have been pasted whole.
-    let is_plain = party.iter().any(|piece| piece.is(RAILROADS))
-        || pieces.iter().any(|piece| matches!(piece.role, Role::Citation(_)));
-    full_words > at.max(1) && !is_plain && !is_beside_subject(pieces, at) && names_one_case(pieces)
-}
-
-pub(crate) fn names_one_case(pieces: &[Piece<'_>]) -> bool {
+fn names_one_case(pieces: &[Piece<'_>]) -> bool {
     let marks_name = |pair: &&[Piece<'_>]| {
         pair[1].is(VERSUS) || matches!([pair[0].word, pair[1].word], ["in", "re"] | ["ex", "parte"])
     };

@@ -210,7 +210,13 @@ impl Naming {
     /// telling word of one of the title's, in any spelling. `Smith v. Arizona` is still not `Miranda v. Arizona`.
     pub fn may_be(&self, title: &str) -> bool {
         let words = Spoken::all_of(title);
-        let sides = Vec::from_iter(words.split(Spoken::is_versus).map(party));
+        let is_marker = |pair: &[Spoken<'_>]| MARKERS.contains(&[&pair[0].text, &pair[1].text]);
+        // The short words of `In re` would pass for a party's initials, and so for any party.
+        let side = |words: &[Spoken<'_>]| match words.windows(2).take(3).position(is_marker) {
+            Some(at) => party(&words[at + 2..]),
+            None => party(words),
+        };
+        let sides = Vec::from_iter(words.split(Spoken::is_versus).map(side));
         match (&self.form, &sides[..]) {
             // A group of cases is often reported under the name of its first.
             (Form::Title(_), _) => true,

@@ -148,7 +148,7 @@ impl Party {
         // Nothing tells who `B. & O. R. Co.` or `Same` is.
         let is_unknown = letters > 1 || (telling.is_empty() && self.words.len() <= 1);
         is_unknown
-            || if telling.is_empty() { &self.words } else { &telling }.iter().any(is_had)
+            || if telling.is_empty() { self.words.iter().all(is_had) } else { telling.iter().any(is_had) }
             || self.initials().is_some_and(|initials| is_had(&PartyWord::unlisted(&initials)))
     }
 }

@@ -48,13 +48,7 @@ pub fn unclear_ampersand(text: &str, manner: Manner) -> Option<Ampersand> {
 }
 
 fn with_names(text: &str, mut loose: Reading) -> Result<Reading, QueryError> {
-    // Such an `&` stays an operator between loose words. A filing must have what stands before it under either reading.
-    let has_two_readings =
-        loose.has_only_ampersands(text) && ampersands::has_two_readings(&loose.pieces(text));
     if loose.has_only_ampersands(text) && ampersands::are_in_companies(&loose.pieces(text)) {
-        if has_two_readings {
-            return loose.join(text).map(|()| loose);
-        }
         loose.tokens.retain(|(_, token)| !token.is_operator());
     }
     if loose.may_have_operator() {
@@ -67,9 +61,8 @@ fn with_names(text: &str, mut loose: Reading) -> Result<Reading, QueryError> {
                 return outcome.map(|()| joined);
             }
             // The name stays words, so an `&` between its capitalised ones is no operator.
-            if loose.has_only_ampersands(text) && ampersands::names_one_case(&loose.pieces(text)) {
-                let is_kept = has_two_readings && !loose.has_sure_operator(text);
-                loose.tokens.retain(|token| is_kept || !sentence::joins_name(text, token));
+            if loose.has_only_ampersands(text) && ampersands::are_beside_one_case(&loose.pieces(text)) {
+                loose.tokens.retain(|token| !sentence::joins_name(text, token));
             }
         }
     }

@@ -4,7 +4,11 @@
 //! number at either end of it must not go on there. So `"$1,000"` needs the `$` and the comma, and no `,000` after them.
 
 use super::Demand;
-use crate::{Mark, Marks, citations::is_label, written::Written};
+use crate::{
+    Mark, Marks,
+    citations::{NOTES, is_label},
+    written::Written,
+};
 
 /// A number after one of these also finds its parts: `Rule 14` finds `Rule 14.1`, and `29 C.F.R. 1604` finds `1604.11`.
 const WITH_PARTS: &[&str] = &["rule", "rules", "r", "cfr", "part", "pt"];
@@ -41,9 +45,20 @@ pub(super) fn demand(query: &str, words: &[Written<'_>], at: usize) -> Demand {
     let begins_number = at == 0 && !own(Mark::Continues) && (is_whole_number(word) || has_subsection);
     // `§ 2(a)` is not in `§ 8(b)(2)(A)`.
     let is_outermost = at == 0 && has_subsection && !own(Mark::Enclosed);
+    // Texts vary in how they part two numbers, but `5-4` is never `5.4`, nor `9/11` a range.
+    let is_parted = follows_number && word.is_number() && !own(Mark::Decimal);
+    let is_slashed = is_parted && word.gap == "/";
+    let is_note = follows_number && word.is_one_of(NOTES) && !word.gap.contains('.');
+    let forbidden = [
+        (Mark::Continues, begins_number),
+        (Mark::Enclosed, is_outermost),
+        (Mark::Decimal, is_slashed || (is_parted && own(Mark::Dashed))),
+        (Mark::Dashed, is_slashed),
+        (Mark::Sentence, is_note),
+    ];
     Demand {
         has,
-        lacks: Marks::when(begins_number, Mark::Continues) | Marks::when(is_outermost, Mark::Enclosed),
+        lacks: forbidden.into_iter().fold(Marks::NONE, |all, (mark, is)| all | Marks::when(is, mark)),
     }
 }
 

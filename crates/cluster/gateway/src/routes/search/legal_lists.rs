@@ -2,7 +2,7 @@
 //! or names, and the filings that cite those in another form.
 //!
 //! So a filing can begin to match through another one, with no put of its own. A chain of searches with `since` may repeat
-//! a filing, but must miss none:
+//! a filing, but must miss none. Whether a lent citation finds a filing depends on that filing alone, so a seal only takes away.
 //!
 //! | A filing begins to match because | It is listed |
 //! | --- | --- |
@@ -32,7 +32,7 @@ impl LegalAttempt<'_> {
     /// What matches beyond the text's own matches.
     pub async fn further_matches(&self, gather: &Gather) -> Result<Further, Failure> {
         let mut left_out = PerIndex::default();
-        let mut further = self.citing(gather, &self.meant_cases(gather, None, &mut left_out).await?).await?;
+        let mut further = self.citing(&self.meant_cases(gather, None, &mut left_out).await?).await?;
         if further.keys.is_empty() {
             further
                 .keys
@@ -47,7 +47,7 @@ impl LegalAttempt<'_> {
         let since = Some(if self.has_new_roles { Commits::default() } else { since });
         let mut left_out = PerIndex::default();
         let mut further = self.further_matches(gather).await?;
-        let mut renewed = self.citing(gather, &self.meant_cases(gather, since, &mut left_out).await?).await?;
+        let mut renewed = self.citing(&self.meant_cases(gather, since, &mut left_out).await?).await?;
         if further.keyword.is_empty()
             && let Some(call) = self.by_likeness(gather)
         {
@@ -79,13 +79,15 @@ impl LegalAttempt<'_> {
     }
 
     /// The cases, and the filings that cite them in a form that the text lacks.
-    async fn citing(&self, gather: &Gather, cases: &[Case]) -> Result<Further, Failure> {
+    async fn citing(&self, cases: &[Case]) -> Result<Further, Failure> {
         let queries = self.legal.parallel_queries(cases);
         if queries.len() > MOST_PARALLEL_QUERIES {
             return Err(too_many_cases());
         }
-        let except = self.page_mates(gather, &queries).await?;
+        // Orders share pages. Each has the page's citation in its caption, and none thereby cites the one that is named.
+        let own_citations = self.legal.titles.as_ref().filter(|_| !queries.is_empty());
+        let own_citations = own_citations.map(|_| self.roles.citation.clone());
         let keyword = try_join_all(queries.into_iter().map(|query| self.attempt.stage_of(query))).await?;
-        Ok(Further { keyword, except, keys: cases.iter().map(|case| case.key).collect() })
+        Ok(Further { keyword, own_citations, keys: cases.iter().map(|case| case.key).collect() })
     }
 }

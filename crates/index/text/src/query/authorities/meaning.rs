@@ -14,11 +14,14 @@ use super::{
 use crate::{
     Condition, Pattern, Query, Syntax, TermId,
     name::Spoken,
-    query::{lexer::Token, reading, terms::Terms, written_words},
+    query::{lexer::Token, reading, sentence, terms::Terms, written_words},
 };
 
 /// From the first telling word of a name's second party to the volume of its citation.
 const WORDS_TO_CITATION: u32 = 6;
+/// The words in lower case that a caption may have between its capitalised ones, or at its end.
+const CAPTION_LINKS: &str =
+    "a al an and ante as at by et etc for her his in of on post supra the through to ux";
 
 pub struct Meaning {
     /// It scores each filing as the query does.
@@ -32,13 +35,17 @@ impl Meaning {
     ///
     /// The words of a question are left out beside a case, and in a search that `is_followed`.
     pub fn of(text: &str, syntax: Syntax, query: &Query, is_followed: bool) -> Option<Self> {
-        if query.binds || (syntax == Syntax::Plain && !is_followed) {
+        let may_be_caption = syntax == Syntax::Legal && (text.contains('&') || text.contains(" AND "));
+        if (query.binds && !may_be_caption) || (syntax == Syntax::Plain && !is_followed) {
             return None;
         }
         let tokens = match syntax {
             Syntax::Legal => reading::read(text, Terms::default()).ok()?.tokens,
             Syntax::Plain => Vec::new(),
         };
+        if query.binds && !is_caption(text, &tokens) {
+            return None;
+        }
         let citations = Vec::from_iter(tokens.iter().flat_map(|(_, token)| super::unquoted_citations(token)));
         let mentions = match syntax {
             Syntax::Legal => Mentions::of(text, &Vec::from_iter(citations.iter().map(|it| it.place.clone()))),
@@ -46,6 +53,9 @@ impl Meaning {
                 Mentions { words: Spoken::all_of(text), references: Vec::new(), names: Vec::new() }
             }
         };
+        if query.binds {
+            return Self::of_caption(query, &mentions);
+        }
         let cases = places_of_cases(text, &tokens, &mentions);
         let Mentions { words, references, names } = &mentions;
         if cases.is_empty() && !is_followed {
@@ -86,12 +96,53 @@ impl Meaning {
         titles.terms.iter_mut().for_each(|term| term.repeats = 1);
         Some(Self { query: meant, titles: (!names.is_empty()).then_some(titles) })
     }
+
+    /// Any one word on each side of its operators is a match, so a case that it names is required too.
+    fn of_caption(query: &Query, mentions: &Mentions<'_>) -> Option<Self> {
+        mentions.all_names().next()?;
+        let mut meant = query.clone();
+        let mut patterns = NamePatterns::new(&mut meant.terms);
+        let names = mentions.all_names().map(|name| patterns.name(name, false));
+        let cases = Condition::Any(names.chain(query.groups.iter().cloned()).map(Condition::Has).collect());
+        meant.condition = Some(Condition::All(vec![meant.condition?, cases]));
+        Some(Self { query: meant, titles: None })
+    }
+}
+
+/// Whether it has only such operators as a pasted caption does, and its names have stayed loose words beside them.
+fn is_caption(text: &str, tokens: &[(usize, Token)]) -> bool {
+    let is_loose = |token: &Token| token.is_unquoted() && !token.has_name();
+    tokens.iter().any(|(_, token)| *token == Token::And)
+        && tokens.iter().all(|it| match &it.1 {
+            Token::And => !sentence::is_sure_operator(text, it),
+            other => is_loose(other) || matches!(other, Token::Open | Token::Close),
+        })
+}
+
+/// How many of the words beside a name, from the nearest on, go on with its caption: `, Individually and as Trustee`.
+/// Each comes with the signs between it and the nearer ones.
+fn caption_length<'a>(side: impl Iterator<Item = (&'a Spoken<'a>, &'a str)>) -> usize {
+    let is_link = |word: &Spoken<'_>| CAPTION_LINKS.split(' ').any(|link| link == word.text);
+    let goes_on = |(word, gap): &(&Spoken<'_>, &str)| {
+        (word.has_capital() || is_link(word)) && !gap.contains([';', ':', '?', '('])
+    };
+    let run = Vec::from_iter(side.take_while(goes_on));
+    if run.iter().any(|(_, gap)| gap.contains(',')) { run.len() } else { 0 }
+}
+
+/// The name's place, with the rest of its caption and a short form's `supra, at 444`.
+fn widened(text: &str, words: &[Spoken<'_>], name: &Range<usize>) -> Range<usize> {
+    let [first, end] = [name.start, name.end].map(|at| words.partition_point(|word| word.place.start < at));
+    let gap = |pair: &[Spoken<'_>]| text.get(pair[0].place.end..pair[1].place.start).unwrap_or_default();
+    let before = caption_length(words[..=first].windows(2).rev().map(|pair| (&pair[0], gap(pair))));
+    let after = caption_length(words[end - 1..].windows(2).map(|pair| (&pair[1], gap(pair))));
+    words[first - before].place.start..name.end.max(words[end - 1 + after].place.end)
 }
 
 /// The places of the text's cases, with all that goes with them.
 fn places_of_cases(text: &str, tokens: &[(usize, Token)], mentions: &Mentions<'_>) -> Vec<Range<usize>> {
     let Mentions { words, references, .. } = mentions;
-    let mut places = Vec::from_iter(mentions.all_names().map(|name| name.place.clone()));
+    let mut places = Vec::from_iter(mentions.all_names().map(|name| widened(text, words, &name.place)));
     for (_, token) in tokens {
         let Token::Cited(cited) = token else { continue };
         if references.iter().any(|reference| cited.place.contains(&reference.place.start)) {
@@ -124,6 +175,13 @@ fn named_without_citation(references: &[Reference], patterns: &mut NamePatterns<
 }
 
 impl Query {
+    /// For each of its citations, the query with the same terms that finds only that one.
+    pub fn each_citation(&self) -> impl Iterator<Item = Self> {
+        self.groups
+            .iter()
+            .map(|group| Self { condition: Some(Condition::Has(group.clone())), ..self.clone() })
+    }
+
     /// The terms that only these words of the text have, with their plurals.
     fn idle_terms(&self, text: &str, idle: &[&Spoken<'_>]) -> HashSet<TermId> {
         let (mut idle_words, mut others) = (HashSet::default(), HashSet::default());

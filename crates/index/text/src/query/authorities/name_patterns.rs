@@ -6,7 +6,7 @@
 use foldhash::HashMap;
 
 use crate::{
-    Connector, Naming, Pattern, Reach, Slot, Term, TermId,
+    Connector, Mark, Naming, Pattern, Reach, Slot, Term, TermId,
     citations::VERSUS,
     name::{COMPANY_ENDINGS, Form, Kind, Party, PartyWord, spellings_of},
 };
@@ -19,8 +19,9 @@ const MOST_FILLERS: usize = 3;
 const WORDS_TO_ENDING: u32 = 5;
 /// A title may give a party's first names and office.
 const WORDS_TO_VERSUS_IN_TITLE: u32 = 12;
-/// As in `v. J. H. Rutter`. `v` is not among them.
-const INITIALS: &str = "a b c d e f g h i j k l m n o p q r s t u w x y z";
+/// These begin another name more often than they are two initials: `De Leon` is not `Leon`.
+const NOT_INITIALS: &[&str] =
+    &["al", "da", "de", "di", "du", "el", "ft", "la", "le", "mc", "mt", "st", "us", "vs"];
 const MATTERS: &[&str] = &["re", "ex parte", "matter of", "application of", "petition of"];
 /// After its one party, these show that a case is meant.
 const SHORT_FORMS: &[&str] = &["supra", "controls", "governs", "held", "holds", "doctrine"];
@@ -33,6 +34,17 @@ pub(super) struct NamePatterns<'t> {
 
 pub(super) fn within(words: u32, ordered: bool) -> Connector {
     Connector { reach: Reach::Words(words), ordered }
+}
+
+fn letters() -> Vec<String> {
+    ('a'..='z').map(String::from).collect()
+}
+
+/// Every initial, and every two, since `E. I.` is one word.
+fn all_initials() -> Vec<String> {
+    let pairs =
+        ('a'..='z').flat_map(|first| ('a'..='z').map(move |second| String::from_iter([first, second])));
+    letters().into_iter().chain(pairs.filter(|pair| !NOT_INITIALS.contains(&&**pair))).collect()
 }
 
 /// The ways to tell a party, each from its word that is nearest the `v.` Each word comes with whether it is needed.
@@ -98,18 +110,19 @@ impl<'t> NamePatterns<'t> {
         words.truncate(MOST_WORDS);
         let fillers = match (is_first, words[0].kind) {
             // `Ohio R. Co.` is not Ohio.
-            (true, Kind::Government) => {
+            (true, Kind::Government) if !party.is_company => {
                 vec!["of america", "et al", "petitioner", "appellant", "appellee", "plaintiff"]
             }
             (true, _) => spellings_of(&[Kind::Link, Kind::Ending]),
             // As in `v. New York City Dept. of Social Services`.
             (false, Kind::Common) => spellings_of(&[Kind::Link, Kind::Government]),
-            (false, Kind::Telling) => {
-                spellings_of(&[Kind::Link]).into_iter().chain(INITIALS.split(' ')).collect()
-            }
             (false, _) => spellings_of(&[Kind::Link]),
         };
-        let near = vec![self.slot(&fillers, false); MOST_FILLERS];
+        let mut near = vec![self.slot(&fillers, false); MOST_FILLERS];
+        // But `W. Virginia` is not Virginia.
+        if !is_first && words[0].kind != Kind::Government {
+            near.extend([self.slot(&letters(), false), self.slot(&all_initials(), false)]);
+        }
         let between = self.slot(&spellings_of(&[Kind::Link, Kind::Ending]), false);
         let mut all = beginning.unwrap_or_default();
         for telling in tellings(&words, is_other_telling) {
@@ -122,6 +135,23 @@ impl<'t> NamePatterns<'t> {
         }
         all.extend(party.initials().map(|initials| [near, vec![self.slot(&[initials], true)]].concat()));
         all
+    }
+
+    /// What shows who a party is after any one word: `M. Nixon` after `Richard`, or `Highway Express` after `A.A.A.`
+    fn openings(&mut self, party: &Party) -> Vec<Pattern> {
+        let (first, next) = (&party.words[0], party.words.get(1));
+        let kinds = [first.kind, next.unwrap_or(first).kind];
+        if kinds.contains(&Kind::Government) || !kinds.contains(&Kind::Telling) {
+            return Vec::new();
+        }
+        let own = self.slot(&first.spellings, true);
+        let after_initial =
+            (first.kind == Kind::Telling).then(|| vec![self.slot(&letters(), true), own.clone()]);
+        let next = match next {
+            Some(next) => Some(self.slot(&next.spellings, true)),
+            None => party.is_company.then(|| self.slot(COMPANY_ENDINGS, true)),
+        };
+        after_initial.into_iter().chain(next.map(|next| vec![own, next])).map(Pattern::Spelled).collect()
     }
 
     fn telling_words(&mut self, party: &Party) -> Option<Pattern> {
@@ -137,7 +167,7 @@ impl<'t> NamePatterns<'t> {
                 Pattern::Phrase(words.iter().flat_map(|word| word.split(' ')).map(|it| self.id(it)).collect())
             }
             Form::Matter(party) => {
-                let lead = self.slot(MATTERS, true);
+                let lead = Slot { not_before: Some(Mark::Sentence), ..self.slot(MATTERS, true) };
                 let led = self.party(party, false, true).into_iter();
                 let mut all =
                     Vec::from_iter(led.map(|slots| Pattern::Spelled([vec![lead.clone()], slots].concat())));
@@ -159,12 +189,18 @@ impl<'t> NamePatterns<'t> {
         let versus = self.slot(VERSUS, true);
         let firsts = self.party(first, true, is_second_telling).into_iter();
         let firsts = firsts.map(|slots| Pattern::Spelled(slots.into_iter().rev().collect()));
+        let firsts = Pattern::Either(firsts.collect());
         let seconds = self.party(second, false, is_first_telling);
         let seconds_after = |lead: &[Slot]| {
             Pattern::Either(seconds.iter().map(|second| Pattern::Spelled([lead, second].concat())).collect())
         };
-        let sides = vec![Pattern::Either(firsts.collect()), seconds_after(std::slice::from_ref(&versus))];
+        let sides = vec![firsts.clone(), seconds_after(std::slice::from_ref(&versus))];
         let mut all = vec![Pattern::Chain(sides, vec![within(1, true)])];
+        let openings = self.openings(second);
+        if !openings.is_empty() {
+            let sides = vec![firsts, self.any_of(VERSUS), Pattern::Either(openings)];
+            all.push(Pattern::Chain(sides, vec![within(1, true), within(2, true)]));
+        }
         if is_second_telling && first.words[0].kind == Kind::Government {
             // As in `Ohio ex rel. Bryant v. Akron`.
             let relator = vec![self.slot(&first.words[0].spellings, true), self.slot(&["ex rel"], true)];
