@@ -119,7 +119,11 @@ def test_an_order_on_one_namesakes_page_may_cite_another_and_no_seal_changes_tha
 @pytest.mark.parametrize("asked", [{"total": True}, {"since": "0.0.0"}])
 def test_a_name_with_an_ampersand_means_its_case(url, client, asked):
     name = "Washington, Alexandria & Georgetown Steam Packet Co. v. Sickles"
-    texts = {"packet": f"See {name}.", "by page": "See 72 U.S. 580.", "boat": "Washington had a steam packet."}
+    texts = {
+        "packet": f"See {name}.",
+        "by page": "See 72 U.S. 580.",
+        "boat": "Washington had a steam packet.",
+    }
     load(url, [filing(name, citation="72 U.S. 580"), *(filing(*it) for it in texts.items())])
     page = client.search(name, ranking="legal", **asked)
     assert (set(ids([page])), codes(page)) == ({name, "packet", "by page"}, ["two_readings"])

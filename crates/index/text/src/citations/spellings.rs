@@ -53,6 +53,10 @@ pub(crate) fn is_federal_code(name: &[Written<'_>]) -> bool {
     matches!(listed_as(name), "usc" | "cfr") || is_appendix(name)
 }
 
+pub(crate) fn is_regulations(name: &[Written<'_>]) -> bool {
+    listed_as(name) == "cfr"
+}
+
 /// The spellings of a reporter's or a code's name, each with the usual forms of its series: `3d`, `3rd` and `F3d`.
 pub(crate) fn of_name(name: &[Written<'_>]) -> Vec<String> {
     let Title { base, series, listed } = Title::of(name);

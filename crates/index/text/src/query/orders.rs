@@ -68,7 +68,10 @@ pub(super) fn others(
         let Slot { spellings, demands, .. } = &mut first[0];
         spellings.truncate(1);
         demands.resize(spellings[0].len(), Demand::default());
-        demands[0].has = demands[0].has | Marks::of(Mark::Titled);
+        let is_regulation = spellings::is_regulations(name);
+        demands[0].has =
+            demands[0].has | Marks::of(Mark::Titled) | Marks::when(is_regulation, Mark::Regulation);
+        demands[0].lacks = demands[0].lacks | Marks::when(!is_regulation, Mark::Regulation);
         let titles = title_word.spellings.iter().map(|word| [&word[..], &title.spellings[0]].concat());
         first.push(Slot { leaps_to: Some(Mark::Title), ..Slot::of(titles.collect()) });
         others.push(first);

@@ -559,6 +559,9 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
             if at + variants.length == words.len() && !slot.may_be_empty() && whole::ends_number(words) {
                 slot.not_before = Some(Mark::Continues);
             }
+        } else if variants.length == 1 && word.is_number() && word.marks.has(Mark::Dashed) {
+            // The vote `5-4` has a docket number's shape, and neither is `5.4`.
+            slot.demands = vec![Demand { lacks: Marks::of(Mark::Decimal), ..Demand::default() }];
         }
         at += variants.length;
     }

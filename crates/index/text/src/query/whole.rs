@@ -36,6 +36,7 @@ pub(super) fn demand(query: &str, words: &[Written<'_>], at: usize) -> Demand {
         (Mark::Colon, at > 0 && own(Mark::Continues)),
         (Mark::Enclosed, is_subsection && !may_be_call),
         (Mark::Money, word.gap.contains('$')),
+        (Mark::Fractional, true),
         (Mark::Percent, percent_end(query, word.place.end).is_some()),
     ];
     let has =
@@ -55,6 +56,7 @@ pub(super) fn demand(query: &str, words: &[Written<'_>], at: usize) -> Demand {
         (Mark::Decimal, is_slashed || (is_parted && own(Mark::Dashed))),
         (Mark::Dashed, is_slashed),
         (Mark::Sentence, is_note),
+        (Mark::Fractional, word.is_number() && !own(Mark::Fractional) && !own(Mark::Enclosed)),
     ];
     Demand {
         has,

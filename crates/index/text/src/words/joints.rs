@@ -189,7 +189,10 @@ impl Joints {
             }
         }
         if is_number {
-            own = own | of_amount(text, previous, gap, word, own);
+            let is_fractional = text[word.end..].starts_with(|next| matches!(next, '¼'..='¾' | '⅐'..='⅞'));
+            own = own
+                | of_amount(text, previous, gap, word, own)
+                | Marks::when(is_fractional, Mark::Fractional);
         }
         // A footnote's number continues nothing, but a header has numbers of its own.
         if marks.has(Mark::Aside) && self.asides.start == word.start {

@@ -183,7 +183,14 @@ pub(super) fn read(
     list.marks.extend(ends.iter().map(|&end| (end, Mark::LaterSection)));
     if let Some(title) = lead.and_then(|_| titles::after_sections(text, list.at)) {
         let sections = members.iter().map(|member| member.number.start).chain(ends);
-        list.marks.extend(sections.map(|start| (start, Mark::Titled)).chain([(title, Mark::Title)]));
+        for start in sections {
+            // No section of the United States Code has a point.
+            let has_point = || text[start..list.number_end(start)].contains('.');
+            let is_regulation = title.is_of_regulations.unwrap_or_else(has_point);
+            list.marks.push((start, Mark::Titled));
+            list.marks.extend(is_regulation.then_some((start, Mark::Regulation)));
+        }
+        list.marks.push((title.start, Mark::Title));
     }
     let mut has_range = false;
     if let Some(ranges) = ranges {

@@ -53,6 +53,10 @@ pub enum Mark {
     Titled,
     /// It is the number of a federal code's title, after its sections.
     Title,
+    /// It is [`Self::Titled`], and that title is of the Code of Federal Regulations.
+    Regulation,
+    /// It is a number before a fraction's sign, as in `5½`. The sign is no word.
+    Fractional,
 }
 
 /// A list whose later members leave out what they share with the first. Each belongs to the nearest first one before it.
@@ -75,7 +79,7 @@ impl List {
 }
 
 impl Mark {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 26] = [
         Self::Sentence,
         Self::Paragraph,
         Self::Aside,
@@ -100,6 +104,8 @@ impl Mark {
         Self::Percent,
         Self::Titled,
         Self::Title,
+        Self::Regulation,
+        Self::Fractional,
     ];
 }
 

@@ -16,10 +16,15 @@ const NAMES: &[&str] = &[
     "usca",
     "judicial code",
     "criminal code of the united states",
-    "code of federal regulations",
-    "c.f.r",
-    "cfr",
 ];
+const REGULATIONS: &[&str] = &["code of federal regulations", "c.f.r", "cfr"];
+
+pub(super) struct Title {
+    /// Where its number starts.
+    pub start: usize,
+    /// Whether it is of the Code of Federal Regulations, if the text names its code.
+    pub is_of_regulations: Option<bool>,
+}
 
 /// The end of one of `names` at `at`, whatever space parts its words.
 fn name_end(text: &str, at: usize, names: &[&str]) -> Option<usize> {
@@ -32,10 +37,10 @@ fn name_end(text: &str, at: usize, names: &[&str]) -> Option<usize> {
     })
 }
 
-/// Where the title's number starts, if a federal code's title follows the sections that end at `end`.
+/// The federal code's title, if one follows the sections that end at `end`.
 ///
 /// A title with no code's name counts after `of`, since Congress writes it so and few states do.
-pub(super) fn after_sections(text: &str, end: usize) -> Option<usize> {
+pub(super) fn after_sections(text: &str, end: usize) -> Option<Title> {
     let skip = |at: usize, words: &[&str]| word_end(text, at, words).map(|end| skip_printed(text, end));
     let next = skip_printed(text, end);
     if !text[next..].starts_with([',', 'o', 'O']) {
@@ -52,7 +57,9 @@ pub(super) fn after_sections(text: &str, end: usize) -> Option<usize> {
     let after = skip_printed(text, number + digits);
     let after = skip(after, &[","]).unwrap_or(after);
     let name = skip(after, &["of"]).map_or(after, |at| skip(at, &["the"]).unwrap_or(at));
-    let is_federal = match name_end(text, name, NAMES) {
+    let regulations = name_end(text, name, REGULATIONS);
+    let named = regulations.or_else(|| name_end(text, name, NAMES));
+    let is_federal = match named {
         Some(end) => {
             let rest = text[end..].trim_start_matches(['.', ',', ' ']);
             !rest.starts_with("App")
@@ -62,5 +69,5 @@ pub(super) fn after_sections(text: &str, end: usize) -> Option<usize> {
             after_of.is_some() && !is_capitalised && word_end(text, name, &["this", "said"]).is_none()
         }
     };
-    is_federal.then_some(number)
+    is_federal.then_some(Title { start: number, is_of_regulations: named.map(|_| regulations.is_some()) })
 }
