@@ -1,6 +1,6 @@
 # Tests that changed with the new seals, the fence and the new words
 
-Each row is its author's own account. [The checks](checks-of-0.6.0.md) say what a second reader has seen.
+Each row is its author's own account. [The last section](#a-second-reading) has a second reader's verdicts, and what was restored.
 
 ## Rules, sweeps and writes
 
@@ -207,3 +207,62 @@ Figures: 2.1 M rows made by 0.5.0 (1.8 GB) migrated in 42 s and 71 s of CPU, 433
 | `staleness::a_read_that_passes_its_limit…` | It moves its limit until that runs out during the encoding. A fixed 400 ms ran out earlier on a busy machine |
 | The outside check's last search | It doubles its limit after each refusal, so that one is always met and judged |
 | Import's `markup.rs` | Two inputs that hid text only as XHTML are gone. `a:hover` became `a`, and text on a picture is now refused |
+
+## A second reading
+
+The reader was a model that wrote none of these changes. It compared 8d80439e with ce114859.
+
+**Read:** the whole diffs of `crates/tools/sim`, `tests/outside`, `tests/bugs`, `python/tests`, the bench's `verify`, the store's `gaps` tests and the `tests` folders of the crates. `crates/tools/check` is unchanged.
+
+**Not read:**
+
+- The harness of the deleted `seals/tests/stories`. Its stories were read, but not matched one by one with successors.
+- Unit tests inside source files. The removed ones were checked by name against the rows above, and those of backup's `orders.rs`, `audit_log.rs`, the store's `formats.rs`, the sequencer's state and the gateway's `fanout` were read.
+- The binary archives, and anything after ce114859.
+- The shared originals of the copied scripts, but for `old_backup_hides_correction`. The copies were judged alone.
+
+No mutant was run. **The reader agrees with every row that it read, except as follows.**
+
+### Weaker, and now restored
+
+All pass. The rows above omit or understate those with a star.
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| The stories' oracle * | It let a past view show a rule's match, if that was replaced and on no hold. So could a receipt from during the sweep | Either is a fault. 40 new seeds pass |
+| The stories' ending * | It read one vector index, at random | Both, at their newest commits |
+| sim `resplit.rs` * | Two of its tests were about splits: a parent that lags, and a cancelled child that returns | Both are in `splits.rs` |
+| `one_log/frozen` | Forgotten voters that wake | Back, in `one_log.rs` |
+| `lagging_text`, CLI `a_read_of_vectors_waits…` * | The race is still possible: a release can be confirmed while the keyword index lags | The vector must be given, with and without a session |
+| store `gaps` | 160 of 200 seeds. It also asked for no lead after a removal * | 200 seeds, and the lead |
+| store `veils.rs` | A bound on the time for 800 drafts, each of which can now have a doubt | The same bound |
+| store `memory_of_veils` | Any bound | `memory_of_releases`, with new bounds: see below |
+| `old_backup_hides_correction` | A backup of 0.3.0 | `stored_seals` follows a rule and a release into the stored one |
+| `remade_rule_survives_imported_lift` | The import's failure, which protected later filings | Such a filing must be reported to its writer, and be shown after a release |
+| `backup/withheld` | Listing and sealing over 4,000 restored filings | Back |
+| `a_node_refuses_files_of_a_newer_format…` | It allowed any new file in the shard's folder | Only `era` and `shards` |
+| The newer manifest and keyword content | They tried 100, and not the next number | The next number |
+| CLI `seals_and_rules_move…` * | Its line number had become a prefix | The whole number |
+| The outside check's last search | Doubling lets any staleness pass | 5 s, and the time that the writers have just taken |
+| Its `staleness.not_overstated` * | It counted rules that were yet to be made | Only those made so far |
+
+### Still weaker
+
+| Test | Why |
+| --- | --- |
+| `memory_of_releases` | A veil under a correction took under 200 bytes. A withheld filing takes 1,121, as the design accepts. A released one takes 1,925 for good, which the design does not mention. The bounds are 1,200 and 2,000 |
+| Import's two inputs of XHTML | A page that declares itself XHTML, with a `div` in a white `p`, is stored. 0.5.0 refused it |
+| `thin_links`, and the full log in `last_copies` | They passed in 0.5.0, and were expected to fail at ce114859 |
+| The two inputs with `&` in `names.rs` | They were expected to fail, and now require the other reading with a warning |
+| The outside check's decisions | At ce114859 the suite ran it without `--clerks` |
+
+### The limits
+
+The reader agrees that refusing or withholding can't end these: old disks, stopped voters, the emptied voter, a revision that was deleted by id, the rounded rule, the Delta file, staleness, text with two readings, namesakes,
+and a second cluster beside a shard that was named as off or has an old disk. These verdicts come from reading.
+
+| Limit | Verdict |
+| --- | --- |
+| A second cluster after a recovery on a former voter, or beside the forced voter's old disk | A trade. Both pass the fence only by "every voter". Always asking a shard would end them, and refuse all writes while every shard is down |
+| Audit logs from between two runs, or missing for a whole gateway | Inherent after a restore into a new cluster. After a forced recovery the status lists the gateways, so the import could fail for one whose log is absent or ends too soon |
+| A longer party that begins alike | The text does tell them apart. But a short name is a fair name for the longer party, so it is a case of two readings |

@@ -146,16 +146,17 @@ def change(run: Run, once: Callable[[], None], rate: float) -> None:
 
 
 def catch_up(run: Run, writers: list[Writer]) -> None:
-    """Advances the watermarks and widens a staleness limit until it is met, as none may have been so far."""
-    fresh = {"max_staleness_ms": max(STALENESS_LIMITS_MS), "tolerate_missing": 100}
-    while time.monotonic() < run.give_up:
+    """Advances the watermarks until a staleness limit is met, which on a busy machine none may have been."""
+    while (began := time.monotonic()) < run.give_up:
         for writer in writers:
             changes = run.source.take(writer.index, BATCH_CHANGES)
             # The rules have been lifted by now, which the model does not know, so their filings are dropped.
             writer.save([c for c in changes if c.doc not in run.source.ruled], time.monotonic())
-        if run.search(run.query() | fresh | {"session": run.saved})["status"] == 200:
+        # The first writer's watermark has aged while the others saved.
+        limit_ms = max(STALENESS_LIMITS_MS) + round(1000 * (time.monotonic() - began))
+        fresh = {"max_staleness_ms": limit_ms, "tolerate_missing": 100, "session": run.saved}
+        if run.search(run.query() | fresh)["status"] == 200:
             return
-        fresh["max_staleness_ms"] *= 2
 
 
 def read_back(run: Run) -> None:

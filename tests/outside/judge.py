@@ -123,12 +123,12 @@ class Judge:
                 self.numbered[record["cites"]], record, Seals(self.withholdings, record)
             )
         elif reported(record):
+            seals = Seals(self.withholdings, record)
             yield from self.commits(record)
-            yield from self.staleness.of_commits(record)
+            yield from self.staleness.of_commits(record, seals)
             if kind not in ("write", "stamp"):
-                yield from self.answer(record, Seals(self.withholdings, record))
+                yield from self.answer(record, seals)
             elif kind == "write":
-                seals = Seals(self.withholdings, record)
                 yield from reads.superseded(self.model, record, seals)
                 yield from withheld.told(record, seals) if record["index"] == "keyword" else ()
 

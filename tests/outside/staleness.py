@@ -33,7 +33,7 @@ class Staleness:
             for writer in range(WRITERS_PER_INDEX)
         }
 
-    def of_commits(self, record: Json) -> Iterator[Verdict]:
+    def of_commits(self, record: Json, seals: Seals) -> Iterator[Verdict]:
         answer, limit = record["answer"], record["request"].get("max_staleness_ms")
         for index, stage in reported(record).items():
             age = age_ms(record, self.model.seen[index].first_seen(stage["commit"]))
@@ -41,7 +41,7 @@ class Staleness:
                 yield "staleness.limit", max(age, answer.get("staleness_ms", 0)) <= limit, (index, age, limit)
             if "staleness_ms" in stage:
                 yield "staleness.not_understated", stage["staleness_ms"] >= age, (index, stage, age)
-                yield from self.of_source(record, index, stage)
+                yield from self.of_source(record, index, stage, seals)
         if "staleness_ms" in answer:
             stages = answer["stages"].values()
             worst = min(stage["commit_time"] for stage in stages), max(s["staleness_ms"] for s in stages)
@@ -54,7 +54,7 @@ class Staleness:
         doubts = (b for b in self.model.doubts[index] if b.after < commit and "watermark" in b.request)
         return [own[count - 1] if count else None, *(b for b in doubts if b.request["writer"] == writer)]
 
-    def of_source(self, record: Json, index: str, stage: Json) -> Iterator[Verdict]:
+    def of_source(self, record: Json, index: str, stage: Json, seals: Seals) -> Iterator[Verdict]:
         """A batch's `source` is the moment that its watermark stands for, on the driver's monotonic clock."""
         choices = [self.last_batches(index, writer, stage["commit"]) for writer in range(WRITERS_PER_INDEX)]
         possible = {}
@@ -68,18 +68,18 @@ class Staleness:
             yield "staleness.covers_source", stage["staleness_ms"] >= age_ms(record, source), (index, stage)
         # A writer's lead is measured across a round trip, so watermarks may add any amount.
         elif self.wall_clock is not None:
-            tolerates_all = record["request"].get("tolerate_missing", 0) > self.most_missing(record, index)
+            most_missing = self.most_missing(record, index, seals)
+            tolerates_all = record["request"].get("tolerate_missing", 0) > most_missing
             times = [stage["commit_time"], None if tolerates_all else stage["missing_since"]]
             most = (self.wall_clock + record["end"] - min(seconds(time) for time in times if time)) * 1000
             passed = stage["staleness_ms"] < most + MOST_OVERSTATED_MS
             yield "staleness.not_overstated", passed, (index, stage, most)
 
-    def most_missing(self, record: Json, index: str) -> int:
+    def most_missing(self, record: Json, index: str, seals: Seals) -> int:
         own = self.model.saved[index].through(record["answer"]["stages"][index]["commit"])
         sent = self.model.sent.through(record["end"])
-        sealed = np.maximum(sent.deletes, self.model.last_withheld)
         return int(
-            np.count_nonzero((sent.puts > own.deletes) & (own.puts <= sealed) & (own.puts < sent.puts))
+            np.count_nonzero((sent.puts > own.deletes) & (own.puts <= seals.ever) & (own.puts < sent.puts))
         )
 
     def of_missing(self, record: Json, states: dict[str, State], seals: Seals) -> Iterator[Verdict]:

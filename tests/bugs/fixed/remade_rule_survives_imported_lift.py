@@ -20,7 +20,13 @@ def case():
     for rule in new.must("GET", "/v1/seal-rules")["rules"]:
         if CONTROL or rule["id"] not in done.stdout + done.stderr:
             return True
+        # An operator who overlooks that loses nothing, and the writer is told.
+        if "withheld" not in new.file("meanwhile", 1, "order", "24-1138"):
+            return True
         new.client("seals", "lift", rule["id"])
+        new.release("meanwhile")
+        if new.ids("order") != ["meanwhile"]:
+            return True
         carry_seals(old, new)
     new.client("staleness", "accept-backup")
     new.client("open")

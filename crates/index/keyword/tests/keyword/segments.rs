@@ -98,8 +98,9 @@ fn a_segment_without_rows_matches_nothing() {
 fn content_that_is_cut_short_or_newer_is_refused() {
     let content = encode("The claim is barred.", "{}");
     assert_eq!(fields_of(&content), Ok("{}"));
-    let newer: Bytes = [&[100], &content[1..]].concat().into();
-    assert_eq!(fields_of(&newer), Err(Damaged::Newer(100)));
+    let next = content[0] + 1;
+    let newer: Bytes = [&[next], &content[1..]].concat().into();
+    assert_eq!(fields_of(&newer), Err(Damaged::Newer(next.into())));
     for bad in (0..content.len()).map(|length| content.slice(..length)).chain([newer]) {
         assert!(KeywordSegment::build(&[bad], &mut SectionWriter::new(&mut Vec::new())).is_err());
     }

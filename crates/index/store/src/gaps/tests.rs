@@ -80,7 +80,7 @@ fn every_view_that_lacks_a_document_with_doubts_and_removals_gets_a_lead_to_it()
 
 fn check_leads(with_facts: bool) {
     let seeds = std::env::var("STORE_SEEDS")
-        .map_or(if with_facts { 40 } else { 600 }, |seeds| seeds.parse().unwrap());
+        .map_or(if with_facts { 200 } else { 600 }, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed), with_facts);
         let restored = Gaps::default();
@@ -98,7 +98,8 @@ fn check_leads(with_facts: bool) {
                 assert!(is_found, "seed {seed}: {index} at {view:?}");
                 let document = documents.table.lock(ordinal);
                 let mut is_found = document.sealed(&view.seals) == Revision(0)
-                    && document.held(index, view.at[index]).is_none();
+                    && document.held(index, view.at[index]).is_none()
+                    && document.removals(index).is_empty();
                 drop(document);
                 gaps.visit_after_deletes(&wanted, since, |lead, _| {
                     is_found |= lead == since;

@@ -196,9 +196,10 @@ fn newer_or_foreign_files_are_refused_and_left_alone() {
     let before = files(&disk);
     let other = StoreConfig::new(SlotRange::of_partition(0, 2), DENSE_DIMS, TOKEN_DIMS);
     assert!(matches!(Store::open(Arc::new(disk.clone()), other), Err(StoreError::Mismatch(_))));
-    state_file::save(&disk, "store/dense/manifest", 100, &()).unwrap();
+    let next = u32::from(tidemark_core::Level::NEWEST.formats().manifest) + 1;
+    state_file::save(&disk, "store/dense/manifest", next, &()).unwrap();
     let opened = Store::open(Arc::new(disk.clone()), eager_config());
-    assert!(matches!(opened, Err(StoreError::Newer { version: 100, .. })));
+    assert!(matches!(opened, Err(StoreError::Newer { version, .. }) if version == next));
     assert_eq!(files(&disk), before);
 }
 

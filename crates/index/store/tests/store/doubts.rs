@@ -288,3 +288,19 @@ fn an_erasure_counts_the_withheld_rows_that_an_index_or_a_hold_keeps() {
         (5, [live, only_vector, held, replaced_later, sealed_later].map(id).into())
     );
 }
+
+/// Each caught text has a doubt of its own.
+#[test]
+fn a_doubt_for_each_of_many_drafts_is_noted_at_once() {
+    let (mut history, _, store) = loaded(3);
+    (0..800).for_each(|seed| history.commit_to_all([Op::Put(FILING, 1, Filing::from_seed(seed))]));
+    history.feed(&store);
+    let doubts = (0..800).map(|nonce| Op::Doubt(Doubt::through(key(FILING), Revision(1), nonce)));
+    history.commit(Index::Keyword, doubts);
+    let (done, noted) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        history.feed(&store);
+        done.send([0, FILING].map(|document| finds(&store, history.view(), document)))
+    });
+    assert_eq!(noted.recv_timeout(std::time::Duration::from_secs(60)), Ok([true, false]));
+}

@@ -226,7 +226,7 @@ async fn seals_and_rules_move_to_a_cluster_of_another_shape() {
     let without_last_line = whole.trim_end().rsplit_once('\n').unwrap().0.to_owned();
     for (damaged, cause) in [
         (without_last_line, "cut short"),
-        (whole[..whole.len() - 5].into(), "line 1000"),
+        (whole[..whole.len() - 5].into(), &format!("line {}", whole.lines().count())),
         (whole.replacen(r#""revision":1}"#, r#""revision":2}"#, 1), "changed or damaged"),
         (String::new(), "does not begin"),
     ] {

@@ -10,7 +10,9 @@ use tidemark_wire::map::Settings;
 use tokio::process::Command;
 
 use crate::{
+    deciding::{make_rule, settle},
     harness::*,
+    seals::shown,
     upgrades::{create_to_store, pack, unpack},
 };
 
@@ -80,6 +82,39 @@ async fn a_releases_rules_receipts_and_erasure_hold_in_its_cluster_and_its_backu
         assert_rule_seals_arrivals(&cluster).await;
         cluster.kill_all().await;
     }
+}
+
+/// The backup is of 0.3.0. Two of its filings pass through a rule's docket under their own revisions.
+#[tokio::test]
+async fn a_backup_without_stamps_that_follows_a_rule_and_a_release_shows_what_its_cluster_does() {
+    let (mut cluster, _turn) = unpack(&archives().join("34e5082.tar.zst")).await;
+    let backup = cluster.node("log-1").folder.with_file_name(BACKUP);
+    cluster.start_stopped().await;
+    let before = shown(&cluster).await;
+    make_rule(&cluster, "wrong", "--forever").await;
+    for docket in ["wrong", "open"] {
+        let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+        let ops = [10, 11].map(|rank| in_docket(rank, docket).put("keyword"));
+        cluster.try_write("keyword", json!({"ops": ops, "stamp": stamp})).await.unwrap();
+    }
+    settle(&cluster, &[10], "--public --whole").await.unwrap();
+    let expected = Vec::from_iter(before.iter().filter(|id| **id != name(11)).cloned());
+    assert!(expected.contains(&name(10)) && expected.len() < before.len());
+    assert_eq!(shown(&cluster).await, expected);
+
+    let restored = Cluster::start().await;
+    for (words, cluster) in [
+        (["backup", "follow", "--once"].as_slice(), &cluster),
+        (&["restore", "--accept-missing-seals"], &restored),
+    ] {
+        let seeds = cluster.local.layout.seeds();
+        outcome(Command::new(PROGRAM).args(words).arg(&backup).args(["--join", &seeds])).await.unwrap();
+    }
+    crate::closure::open(&restored).await;
+    assert_eq!(shown(&restored).await, expected);
+    settle(&restored, &[11], "--public --whole").await.unwrap();
+    assert_eq!(shown(&restored).await, before);
+    cluster.kill_all().await;
 }
 
 /// Run at each release, with its program:

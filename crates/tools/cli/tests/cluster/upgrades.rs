@@ -123,13 +123,12 @@ async fn a_node_refuses_files_of_a_newer_format_and_leaves_them_intact() {
         let file_name = path.file_name().unwrap().to_str().unwrap();
         assert!(said.starts_with(name) && said.contains(file_name) && said.contains("newer"), "{said}");
         assert_eq!(fs::read(&path).unwrap(), newer);
-        let after = files_under(&folder);
+        let mut after = files_under(&folder);
         assert!(before.keys().all(|path| after.contains_key(path)), "{name} removed a file");
         if name == "shard-1" {
             // A node notes its era and the other shards before it opens its store.
-            let is_new_note = |path: &PathBuf| !before.contains_key(path) && path.parent() == Some(&*folder);
-            let mut others = after.iter().filter(|(path, _)| !is_new_note(path));
-            assert!(others.all(|(path, bytes)| before.get(path) == Some(bytes)), "{name} changed a file");
+            after.retain(|path, _| !["era", "shards"].iter().any(|note| *path == folder.join(note)));
+            assert!(before == after, "{name} changed a file: {:?}", after.keys());
         }
         fs::write(&path, sound).unwrap();
         cluster.start_stopped().await;

@@ -54,7 +54,10 @@ impl Stories {
         for receipt in receipts {
             self.callers.insist(async |client| self.open(client, receipt.clone()).await).await?;
         }
-        self.callers.insist(async |client| self.read_vectors(client, None).await).await?;
+        for index in [Index::Dense, Index::Token] {
+            let at = Some(self.write_nothing(index).await?);
+            self.callers.insist(async |client| self.read_vectors(client, index, at).await).await?;
+        }
         let file = self.export().await?;
         self.release_everything().await?;
         self.keep_one_replica().await;

@@ -234,6 +234,16 @@ impl<'a> Case<'a> {
         revision <= self.may_be_sealed_through(when.ended) || self.may_be_withheld(revision, when)
     }
 
+    /// No answer has a text that was saved before its rule was lifted, unless it is released. An answer's view was there for the
+    /// sweep to read, and a receipt is bound by the rule itself.
+    pub fn is_ruled_out(&self, text: &Put, when: Moment) -> bool {
+        let is_bound = self.rules.iter().any(|rule| {
+            (rule.docket == text.docket && text.revision <= rule.through)
+                && (rule.swept < when.asked && text.first().saved.min(when.ended) < rule.stands_until)
+        });
+        is_bound && !self.filing.decisions.iter().any(|word| word.may_show(text.revision, when))
+    }
+
     /// A receipt leaves out a hit that matches a later rule, unless searches show that very text.
     pub fn is_ruled_out_of_receipt(&self, text: &Put, cited: Tick, when: Moment) -> bool {
         let may_be_shown = |word: &Decision| {

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use tidemark_api::{Direction, Fields, Hit, ReadRequest, ReceiptRequest, SearchRequest};
 use tidemark_check::{Failure, Gateway};
-use tidemark_core::{Commits, Index, PerIndex};
+use tidemark_core::{Commit, Commits, Index, PerIndex};
 
 use super::{
     Stories,
@@ -69,7 +69,10 @@ impl Stories {
                 (0, _) => self.page(at).await,
                 (1, _) => self.read(client, at).await,
                 (2, Some(receipt)) => self.open(client, receipt).await,
-                (3, _) => self.read_vectors(client, at).await,
+                (3, _) => {
+                    let index = if self.callers.one_in(2) { Index::Dense } else { Index::Token };
+                    self.read_vectors(client, index, at.map(|at| at[index])).await
+                }
                 _ => self.search(client, at).await.map(drop),
             };
         }
@@ -162,10 +165,14 @@ impl Stories {
         Ok(())
     }
 
-    pub(super) async fn read_vectors(&self, client: &Client, at: Option<Commits>) -> Result<(), Failure> {
-        let index = if self.callers.one_in(2) { Index::Dense } else { Index::Token };
+    pub(super) async fn read_vectors(
+        &self,
+        client: &Client,
+        index: Index,
+        at: Option<Commit>,
+    ) -> Result<(), Failure> {
         let (asked, ids) = (self.tick(), self.history.borrow().filings.keys().cloned().collect());
-        let request = ReadRequest { ids, at: at.map(|at| at[index]), ..ReadRequest::default() };
+        let request = ReadRequest { ids, at, ..ReadRequest::default() };
         let documents = client.read(index, request).await?.documents.into_iter();
         let hits = documents.filter(|it| it.vector.is_some() || it.tokens.is_some()).map(|document| {
             (

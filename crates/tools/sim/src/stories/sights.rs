@@ -98,6 +98,9 @@ impl Sight {
         }
         let Some(number) = number else { return Ok(()) };
         let text = case.texts().find(|put| put.number == number).ok_or("another filing's text is shown")?;
+        if case.is_ruled_out(text, self.moment(asked)) {
+            return Err("a rule's match is shown");
+        }
         if let Scope::Receipt(_, cited) = self.scope
             && case.is_ruled_out_of_receipt(text, cited, self.moment(asked))
         {

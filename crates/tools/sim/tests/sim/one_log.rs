@@ -613,3 +613,27 @@ async fn a_gateway_that_missed_a_recovery_says_what_it_waits_for() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_voters_that_were_only_frozen_confirm_nothing() {
+    let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
+    let logs = cluster.with_role(Role::Log);
+    sleep(seconds(5)).await;
+    let frozen = [&logs[1], &logs[2], &client.address].map(|node| cluster.bed.speed(node));
+    frozen.iter().for_each(|speed| speed.pause());
+    sleep(seconds(10)).await;
+    force_recovery(&cluster, &logs[0]).await.unwrap();
+    let forced = delete(&cluster.clients()[1], 1).await.unwrap();
+    sleep(seconds(10)).await;
+    for voter in &logs[1..] {
+        let (voter, deadline) = (voter.clone(), Instant::now() + seconds(10));
+        tidemark_map::administer(&cluster.operator, &logs[..1], voter, NodeAction::Forget, deadline)
+            .await
+            .unwrap();
+    }
+    cluster.bed.network.cut(&client.address, &logs[0]);
+    frozen.iter().for_each(|speed| speed.resume());
+    let confirmed = within(seconds(90), async || delete(&client, 0).await).await;
+    // The gateway may rightly have gone over to the forced log, whose numbers are far higher.
+    assert!(!confirmed.is_ok_and(|session| session.0.keyword < forced.0.keyword));
+}

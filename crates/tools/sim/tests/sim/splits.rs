@@ -278,6 +278,63 @@ fn a_parent_that_was_away_throughout_returns_as_a_child() {
     });
 }
 
+async fn until_children_are_ready(cluster: &Cluster, count: usize) -> Vec<Address> {
+    let ready = async || {
+        let mut members = cluster.map().await.unwrap().members;
+        members.retain(|it| it.state == NodeState::Ready && it.partition.is_some_and(|it| it.factor == 2));
+        let ready = Vec::from_iter(members.into_iter().map(|it| it.address));
+        Some(ready).filter(|it| it.len() == count).ok_or("the children are not ready")
+    };
+    within(seconds(20), ready).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_lends_its_files_although_it_applies_no_new_commit() {
+    let (cluster, _) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    for shard in cluster.with_role(Role::Shard) {
+        cluster.delay_applying(&shard, Index::Keyword, seconds(60));
+    }
+    sleep(seconds(80)).await;
+    cluster.add_shards_for(2, true).await.unwrap();
+    cluster.begin_split(2).await.unwrap();
+    until_children_are_ready(&cluster, 4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_child_that_returns_in_the_next_split_answers_as_its_parent_did() {
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let before = cluster.all();
+    cluster.add_shards_for(2, true).await.unwrap();
+    let spares = Vec::from_iter(cluster.all().into_iter().filter(|it| !before.contains(it)));
+    sleep(seconds(10)).await;
+    // Without this one, the split can't switch.
+    cluster.kill(&spares[0]);
+    cluster.begin_split(2).await.unwrap();
+    let children = until_children_are_ready(&cluster, 3).await;
+    let put = async |numbers: std::ops::Range<u64>| {
+        for index in Index::ALL {
+            let ops = Vec::from_iter(numbers.clone().map(|number| filings::put(index, number, 2)));
+            client.write(index, ops.into()).await.unwrap();
+        }
+        sleep(seconds(10)).await;
+    };
+    put(50..200).await;
+    children.iter().for_each(|child| cluster.kill(child));
+    cluster.cancel_split(1).await.unwrap();
+    put(200..400).await;
+    let query = SearchRequest { total: true, ..filings::query(1) };
+    let answer = client.search(query.clone()).await.unwrap();
+    let hold = HoldRequest { at: Some(answer.at()), ttl_seconds: 3600, ..HoldRequest::default() };
+    client.place_hold(hold).await.unwrap();
+
+    // They begin the next split before their copies are removed.
+    spares.iter().for_each(|spare| cluster.boot(spare));
+    cluster.begin_split(2).await.unwrap();
+    assert_eq!(cluster.until_split_ends().await.unwrap(), 2);
+    assert_repeats(&client, &query, &answer).await;
+    assert_eq!(count_held(&client, 0..400, answer.session).await, 400);
+}
+
 #[test]
 fn a_split_goes_on_after_a_forced_recovery_in_any_phase() {
     for phase in [has_begun, is_half_filled, has_switched] {

@@ -93,6 +93,8 @@ async fn a_restore_shows_only_the_texts_that_were_released() {
     make_rule(&source, "sealed", "--forever").await;
     source.load(&filed(0..5, 1, "sealed")).await;
     release(&source, &[0]).await;
+    // They are more than a page has.
+    source.load_into(&["keyword"], &filed(5..4200, 1, "sealed")).await;
     place.run("backup create", Some(&source)).await.unwrap();
 
     // The backup has the draft of filing 2, and the admin judges its correction.
@@ -101,12 +103,19 @@ async fn a_restore_shows_only_the_texts_that_were_released() {
     settle(&source, &[3], "--sealed").await.unwrap();
     place.run("backup follow --once", Some(&source)).await.unwrap();
     place.run(RESTORE, Some(&restored)).await.unwrap();
-    assert_eq!((shown(&restored).await, withheld(&restored).await), (names([0, 1]), vec![2, 4]));
+    assert_eq!(shown(&restored).await, names([0, 1]));
+    assert!(withheld(&restored).await.into_iter().eq([2].into_iter().chain(4..4200)));
 
     // A replay undoes no release, and a release covers no other text.
     restored.load(&filed(0..5, 1, "sealed")).await;
     restored.load(&[Filing { text: "immunity of a minor".into(), ..in_docket(1, 1, "sealed") }]).await;
     assert_eq!(shown(&restored).await, names([0]));
+
+    for line in ["seals withheld", "seals settle --all --sealed --yes"] {
+        desk.run(&restored, line).await.unwrap();
+    }
+    assert_eq!((shown(&restored).await, withheld(&restored).await), (names([0]), vec![]));
+    assert_eq!(deleted_revision(&restored, 4199).await, 1);
 }
 
 #[tokio::test]

@@ -8,10 +8,10 @@ use tidemark_sim::{Shape, filings};
 use tidemark_wire::map::Role;
 use tokio::time::sleep;
 
-use crate::support::*;
+use crate::{support::*, withheld_rows::settle_all};
 
 #[tokio::test(start_paused = true)]
-async fn a_read_without_a_session_gives_no_vector_that_a_confirmed_match_withholds() {
+async fn a_read_gives_no_vector_that_a_confirmed_match_withholds_and_any_that_is_released() {
     let (cluster, client) = loaded(Shape::default()).await;
     let in_docket = |docket: &str| {
         let fields = from_value(json!({"docket": docket})).unwrap();
@@ -32,5 +32,14 @@ async fn a_read_without_a_session_gives_no_vector_that_a_confirmed_match_withhol
     for docket in ["sealed", "open"] {
         let session = correct(&client, Index::Keyword, in_docket(docket)).await.unwrap();
         assert!(!has_vector(None).await && !has_vector(Some(session)).await, "{docket}");
+    }
+
+    for with_session in [true, false] {
+        correct(&client, Index::Keyword, in_docket(if with_session { "sealed" } else { "SEALED" }))
+            .await
+            .unwrap();
+        assert!(!has_vector(None).await);
+        let session = settle_all(&client, "public", true).await.session;
+        assert!(has_vector(with_session.then_some(session)).await, "a released vector was withheld");
     }
 }
