@@ -218,7 +218,7 @@ The reader was a model that wrote none of these changes. It compared 8d80439e wi
 
 - The harness of the deleted `seals/tests/stories`. Its stories were read, but not matched one by one with successors.
 - Unit tests inside source files. The removed ones were checked by name against the rows above, and those of backup's `orders.rs`, `audit_log.rs`, the store's `formats.rs`, the sequencer's state and the gateway's `fanout` were read.
-- The binary archives, and anything after ce114859.
+- The binary archives, tests that were only added in other crates than those that the rows above name, and anything after ce114859.
 - The shared originals of the copied scripts, but for `old_backup_hides_correction`. The copies were judged alone.
 
 No mutant was run. **The reader agrees with every row that it read, except as follows.**
