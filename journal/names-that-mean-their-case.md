@@ -67,6 +67,8 @@ Of 491 titles as they stand, 7 still match their scattered words, and 21 in lowe
 | A mark for initials | Not built. Every `U.S.` would be stored twice |
 | Every pair of letters but `De`, `St` and the like, and any word where two of the party's follow | Chosen |
 
+In 2,000 opinions, 38 names that some text writes with two initials went from 49 hits to 55, and 300 other names kept the same 627. The 660 more terms cost time: the median count took 36 ms for 16, in one run of two debug builds on a busy machine.
+
 ## Questions
 
 Under `since`, a fixed list of words matches nothing. Requiring a share of the other words would miss filings, so any one is still enough, and the legal ranking lists the best BM25 first.

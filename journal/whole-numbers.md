@@ -24,7 +24,7 @@ The two are apart because some signs have two readings. The `4` of `at 113.4 The
 
 The query goes through the same reader as a filing, and demands only marks that its own words got. So no table says what each form of query needs.
 
-Marks are stored as they were, as the positions of reserved words. Nearly all follow from a word's gap, so a gap's code can carry them. There are 24 now, so the code's table needs 32 bits for them.
+Marks are stored as they were, as the positions of reserved words. Nearly all follow from a word's gap, so a gap's code can carry them. There are 26 now, so the code's table needs 32 bits for them.
 
 ## Choices that could go either way
 
@@ -71,6 +71,20 @@ These are the figures of part 3, with 4,821 opinions and about 150 queries of ea
 
 A hit that is not wrong, and not as the query writes it, has a form such as `$1,000.00`, `1,000 dollars` or `§ 8(a)(1) and (3)`.
 The last row's wrong hits led to a further change: a colon had the dash's mark, so `§ 1-7` found a treatise's `§ 1:7`.
+
+Part 4, with 4,798 opinions, was then run once on that change (`ce114859`), before anyone had looked at it.
+
+| Kind | Hits | Wrong | Not as the query writes it | Missed |
+| --- | --- | --- | --- | --- |
+| `§ 10(a)` | 1,446 | 0.35% | 2.8% | 0.21% |
+| `§ 8(a)(3)` | 488 | 0 | 3.7% | 0.21% |
+| `"$1,000"` | 3,152 | 0.10% | 4.2% | 0 |
+| `"1,000"`, `"2.5"` | 3,245 | 0.06% | 1.9% | 0.03% |
+| `"5 percent"` | 344 | 0 | 3.2% | 0.30% |
+| `§ 20-54` | 241 | 0 | 4.2% | 0 |
+
+A tester's own inputs led to two more marks. `½` is no word, so `"$5"` found `$5½`, and a section of a title of the C.F.R. passed for the United States Code's.
+Making the fraction a word would have changed scores. The mark does not say which fraction it is.
 
 Tuning showed one wrong guess: that a header ends a citation. In `Pp. 6-10.`, a header and `(b)`, phrases pass over the header, so the stop before it must be remembered.
 
