@@ -40,7 +40,7 @@ pub use document::{DocKey, Revision, SLOTS, SlotRange};
 pub use doubt::{Cause, Doubt, OrderRef, Sealing, Settled};
 pub use filing_fact::FilingFact;
 pub use filter::{Between, Condition, Dates, Filter, Point, Scalar};
-pub use hashed_filter::{HashedFilter, ValueHash};
+pub use hashed_filter::{HashedFilter, RowHashes, ValueHash};
 pub use index::{Index, PerIndex, UnknownIndex};
 pub use level::{Formats, Level};
 pub use lift::{Lift, Lifts};

@@ -28,7 +28,9 @@ impl Filter {
             let stored = fields.get(name).map(Scalar::all_of).unwrap_or_default();
             match condition {
                 Condition::AnyOf(wanted) => {
-                    stored.iter().any(|it| wanted.iter().any(|wanted| may_name(wanted, it)))
+                    let readings = Vec::from_iter(stored.iter().flat_map(Reading::of_stored));
+                    condition.met_by(&stored).is_some()
+                        || wanted.iter().flat_map(Reading::of_wanted).any(|it| readings.contains(&it))
                 }
                 Condition::Range(low, high) => {
                     stored.iter().any(|it| Between::new(low, high).may_contain(it))
@@ -39,13 +41,35 @@ impl Filter {
     }
 }
 
-fn may_name(wanted: &Scalar, stored: &Scalar) -> bool {
-    let (sought, own) = (plain(&wanted.spelled()).into_owned(), stored.spelled());
-    let is_alike = match stored {
-        Scalar::Text(_) => spelling::day(&own).is_none() && plain_parts(&own).any(|part| part == sought),
-        _ => typed(&sought).is_some_and(|typed| typed.spelled() == own),
-    };
-    is_alike || wanted.names(stored) || (wanted.is_day() && stored.may_be_any_date())
+/// A way to read a value. A rule's value and a stored one are alike if they share one. A lifted rule keeps
+/// [hashes](crate::HashedFilter) of its readings, so how they are made is part of the stored format.
+#[derive(PartialEq)]
+pub(crate) enum Reading {
+    /// A text's [`plain`] form.
+    Text(String),
+    /// The spelling of a number or boolean.
+    Typed(String),
+    /// A rule's day, and whatever may be a date that can't be read.
+    AnyDate,
+}
+
+impl Reading {
+    pub fn of_wanted(wanted: &Scalar) -> impl Iterator<Item = Self> {
+        let plain = plain(&wanted.spelled()).into_owned();
+        let typed = typed(&plain).map(|it| Self::Typed(it.spelled()));
+        [Some(Self::Text(plain)), typed, wanted.is_day().then_some(Self::AnyDate)].into_iter().flatten()
+    }
+
+    pub fn of_stored(stored: &Scalar) -> Vec<Self> {
+        let own = stored.spelled();
+        let mut readings = match stored {
+            Scalar::Text(_) if spelling::day(&own).is_some() => Vec::new(),
+            Scalar::Text(_) => plain_parts(&own).map(|part| Self::Text(part.into_owned())).collect(),
+            _ => vec![Self::Typed(own)],
+        };
+        readings.extend(stored.may_be_any_date().then_some(Self::AnyDate));
+        readings
+    }
 }
 
 /// The number or boolean that a [`plain`] value may have been stored as. Those have lost their spelling, so 12.5 may have
@@ -127,7 +151,7 @@ pub fn plain_parts(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
 }
 
 /// The text, and its items if it may be a list that was stored as one text: `['a', 'b']`, `a; b` or `24-1138, 24-1139`.
-fn parts(text: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn parts(text: &str) -> impl Iterator<Item = &str> {
     let inside = text.strip_prefix(['[', '{', '(']).and_then(|rest| rest.strip_suffix([']', '}', ')']));
     let quoted = inside.into_iter().flat_map(|inside| inside.split('\'').chain(inside.split('"')));
     let list = inside.unwrap_or(text);

@@ -390,10 +390,13 @@ impl OrderBook {
         if now.is_earlier || !self.standing.contains_key(&theirs.id) {
             self.check_room_for_ends(ROOM_WITH_IMPORTS, now)?;
         }
+        // Theirs may be an earlier release's, which lacks the other spellings.
+        let own = self.standing.get(&theirs.id).filter(|_| now.lifts_for_good);
+        let own_filter = own.map(StandingOrder::hashed_filter);
         // An order that has been swept here has hidden every match since.
         if let Some(own) = self.standing.get(&theirs.id).filter(|own| own.swept_at.is_some()) {
             let end = if now.lifts_for_good && !theirs.stands() { own.lifted() } else { own.ended() };
-            self.insert_ended(end, now);
+            self.insert_ended(EndedOrder { filter: own_filter.unwrap_or(end.filter), ..end }, now);
             return Ok(());
         }
         let end = match (theirs.end, kinship) {
@@ -412,7 +415,8 @@ impl OrderBook {
             Kinship::Restored => theirs.binds_before.min(now.commit),
             Kinship::Related | Kinship::Stranger => now.commit,
         };
-        self.insert_ended(EndedOrder { binds_before, end, ..theirs.clone() }, now);
+        let filter = own_filter.unwrap_or_else(|| theirs.filter.clone());
+        self.insert_ended(EndedOrder { filter, binds_before, end, ..*theirs }, now);
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 
 use tidemark_core::{Cause, CommitStamp, Digest, DocKey, Doubt, PutVersion, Revision};
 
-use crate::{EndedOrder, Orders, StandingOrder, StandingOrders};
+use crate::{EndedOrder, OrderId, Orders, StandingOrder, StandingOrders};
 
 /// One version of a filing in the keyword index.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,6 +24,12 @@ pub struct Catcher {
 }
 
 impl Catcher {
+    /// `is_alike` is for a text that matches only by another spelling.
+    fn new(order: OrderId, through: Revision, is_alike: bool) -> Self {
+        let cause = if is_alike { Cause::Value } else { Cause::Rule };
+        Self { cause: cause(order.into()), through }
+    }
+
     pub fn catch(self, key: DocKey, revision: Revision, digest: Digest) -> Doubt {
         Doubt::caught(key, self.cause, self.through, revision, digest)
     }
@@ -33,8 +39,7 @@ impl StandingOrders {
     /// `is_alike` is for a text that matches only by another spelling.
     pub fn catcher(&self, order: &StandingOrder, is_alike: bool) -> Catcher {
         let order = &self.eldest(order).order;
-        let cause = if is_alike { Cause::Value } else { Cause::Rule };
-        Catcher { cause: cause(order.id.into()), through: order.extent.through() }
+        Catcher::new(order.id, order.extent.through(), is_alike)
     }
 }
 
@@ -56,8 +61,8 @@ impl Orders {
     ) -> Vec<Doubt> {
         let standing = self.standing.matches(row.fields).into_iter();
         let mut catchers = Vec::from_iter(standing.map(|(it, is_alike)| self.standing.catcher(it, is_alike)));
-        let ended = self.ended.matching(row.fields).into_iter().filter(|it| binds(it));
-        catchers.extend(ended.map(|it| Catcher { cause: Cause::Rule(it.id.into()), through: it.through }));
+        let ended = self.ended.matches(row.fields).into_iter().filter(|(it, _)| binds(it));
+        catchers.extend(ended.map(|(it, is_alike)| Catcher::new(it.id, it.through, is_alike)));
         if catchers.is_empty() {
             return Vec::new();
         }

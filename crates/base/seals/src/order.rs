@@ -154,14 +154,26 @@ impl StandingOrder {
 
     /// What it leaves if it is lifted now.
     pub fn lifted(&self) -> EndedOrder {
-        self.ended().lifted()
+        EndedOrder { filter: self.hashed_filter(), ..self.ended() }.lifted()
+    }
+
+    /// Whether 0.2.0 may have made it of a long whole number, of which it kept only the nearest double.
+    pub(crate) fn may_be_rounded(&self) -> bool {
+        let hides_its_age = !self.is_own && !self.order.id.has_new_nonce();
+        self.order.is_forever() && (hides_its_age || self.order.is_earlier_rule())
+    }
+
+    /// It matches all that this order does.
+    pub(crate) fn hashed_filter(&self) -> Arc<HashedFilter> {
+        let hash = if self.may_be_rounded() { HashedFilter::of_rounded } else { HashedFilter::of };
+        Arc::new(hash(&self.order.filter))
     }
 
     /// What it left when it ended before 0.6.0.
     pub fn ended(&self) -> EndedOrder {
         EndedOrder {
             id: self.order.id,
-            filter: Arc::new(HashedFilter::of(&self.order.filter)),
+            filter: Arc::new(HashedFilter::of_spellings(&self.order.filter)),
             through: self.order.extent.through(),
             binds_before: self.swept_at.unwrap_or_default(),
             end: self.swept_at.map_or(End::Withdrawn, End::Swept),

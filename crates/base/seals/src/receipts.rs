@@ -26,7 +26,7 @@ impl Orders {
         };
         let standing = self.standing.matching(fields).into_iter().filter(is_later).map(|it| it.is_swept);
         let binds = |it: &&EndedOrder| revision <= it.through && it.binds_receipt(at);
-        let ended = self.ended.matching(fields).into_iter().filter(binds);
+        let ended = self.ended.matches(fields).into_iter().map(|(it, _)| it).filter(binds);
         let all = standing.chain(ended.map(|it| !it.awaits_sweep()));
         let state = |is_swept| if is_swept { LaterRules::Swept } else { LaterRules::Unswept };
         all.map(state).max().unwrap_or(LaterRules::None)

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use tidemark_core::{Commit, Digest, DocKey, Filter, HashedFilter, Index, ValueHash};
+use tidemark_core::{Commit, Digest, DocKey, Filter, HashedFilter, Index, RowHashes, ValueHash};
 use tidemark_requests::{FilingRows, ListRows, ListedRows, ReadError, ReadableRow};
 
 use crate::{
@@ -48,9 +48,9 @@ impl<'a> Filters<'a> {
 
     fn any_matches(&self, json: &str) -> bool {
         let Some(fields) = Filter::try_read_fields(json) else { return true };
-        let hashes = ValueHash::all_of(&fields);
+        let hashes = RowHashes::of(&fields);
         let listed = hashes.iter().filter_map(|hash| self.by_value.get(hash)).flatten();
-        listed.chain(&self.only_ranges).any(|filter| filter.matches(&fields, &hashes))
+        listed.chain(&self.only_ranges).any(|filter| filter.may_match(&fields, &hashes))
     }
 }
 

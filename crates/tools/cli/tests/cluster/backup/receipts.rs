@@ -11,7 +11,12 @@ use super::{
     settled,
     two_clusters::{SMALL, restore},
 };
-use crate::{analyst::Desk, deciding::release, harness::*, seals::in_docket};
+use crate::{
+    analyst::Desk,
+    deciding::{import_old_seal, lift, make_rule, release},
+    harness::*,
+    seals::{in_docket, shown},
+};
 
 async fn cite(cluster: &Cluster, search: Value) -> Value {
     cluster.search(with(search, json!({"receipt": true, "session": settled(cluster).await}))).await
@@ -193,4 +198,40 @@ async fn a_later_rules_match_returns_to_a_receipt_only_while_searches_show_that_
     settled(&cluster).await;
     assert_eq!(ids(&open(&cluster, &before).await), names([1]));
     assert_eq!(ids(&open(&cluster, &after).await), names(0..3));
+}
+
+#[tokio::test]
+async fn a_lifted_rule_binds_other_spellings_in_receipts_and_restores() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
+    let dockets = ["99-43179", "24–CV–7", "24-cv-6; 24-cv-7", "24-cv-70"];
+    source.load(&[0, 1, 2, 3].map(|rank| in_docket(rank, 1, dockets[rank]))).await;
+    let before = cite(&source, json!({})).await;
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+    source.load(&[0, 1, 2, 3].map(|rank| in_docket(rank, 2, "open"))).await;
+    source.outlive(&commits(&cite(&source, json!({})).await)).await;
+
+    let rules = [
+        make_rule(&source, "99–43179", "--forever").await,
+        make_rule(&source, "24-cv-7", "--through 1").await,
+    ];
+    assert_eq!(ids(&open(&source, &before).await), names([3]));
+    for rule in rules {
+        lift(&source, &rule).await;
+    }
+    assert_eq!(ids(&open(&source, &before).await), names([3]));
+
+    let target = Cluster::start_with(SMALL, |_| {}).await;
+    place.run(&format!("restore --seals-from={}", source.local.layout.seeds()), Some(&target)).await.unwrap();
+    assert_eq!((shown(&target).await, ids(&open(&target, &before).await)), (names([3]), names([3])));
+}
+
+#[tokio::test]
+async fn the_sweep_for_an_imported_old_seal_finds_other_spellings() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.load(&[in_docket(0, 1, "24–CV–7"), in_docket(1, 1, "24-cv-70")]).await;
+    import_old_seal(&cluster, "24-cv-7").await;
+    cluster.load(&[in_docket(2, 1, "24-CV-7")]).await;
+    assert_eq!(shown(&cluster).await, names([1]));
 }
