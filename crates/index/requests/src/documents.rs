@@ -66,6 +66,8 @@ pub struct Standing {
     pub stamps: PerIndex<PutStamp>,
     /// The doubts that hide it in the view, oldest first, less those whose revisions are all deleted.
     pub doubts: Vec<Doubt>,
+    /// The highest revision that they still hide after the releases that the view has yet to apply, or 0.
+    pub stays_withheld: Revision,
     /// Its settlements through the view's keyword commit, unless it is deleted for ever.
     pub settled: Vec<Settled>,
 }

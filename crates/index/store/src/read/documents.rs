@@ -150,6 +150,7 @@ impl Store {
                         .doubts_above(view, document.sealed(&view.seals))
                         .map(|it| it.1.clone())
                         .collect(),
+                    stays_withheld: document.doubted(&View { at: view.seals, seals: view.seals }),
                     settled: document.settlements(view.at.keyword).iter().map(|it| it.1).collect(),
                     sealed: document.sealed(&view.seals),
                     deleted: PerIndex::from_fn(|index| document.deleted(index, view.seals[index])),

@@ -18,6 +18,7 @@ mod full_disks;
 mod growth;
 mod kept_copies;
 mod lag;
+mod lagging_receipts;
 mod last_copies;
 mod lost_batches;
 mod lost_recoveries;

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::support::{FILINGS, loaded, replicas, seconds};
 
-const NUMBER: u64 = 500;
+pub const NUMBER: u64 = 500;
 
 async fn stamped(client: &Client, index: Index, op: Value) -> Commit {
     let stamp = client.write(index, Vec::new().into()).await.unwrap().commit;
@@ -20,13 +20,13 @@ async fn stamped(client: &Client, index: Index, op: Value) -> Commit {
     client.write(index, request).await.unwrap().commit
 }
 
-async fn put_text(client: &Client, number: u64, revision: u64, docket: &str) -> Commit {
+pub async fn put_text(client: &Client, number: u64, revision: u64, docket: &str) -> Commit {
     let text = format!("petition {}", Secret(number * revision).word());
     let op = json!({"op": "put", "id": filings::id(number), "revision": revision, "text": text, "fields": {"docket": docket}});
     stamped(client, Index::Keyword, op).await
 }
 
-async fn put_vectors(client: &Client, revision: u64, content: u64) -> [Commit; 2] {
+pub async fn put_vectors(client: &Client, revision: u64, content: u64) -> [Commit; 2] {
     let put = |index| {
         let op = Op { revision: Revision(revision), ..filings::put(index, NUMBER, content) };
         stamped(client, index, to_value(op).unwrap())
@@ -34,7 +34,7 @@ async fn put_vectors(client: &Client, revision: u64, content: u64) -> [Commit; 2
     [put(Index::Dense).await, put(Index::Token).await]
 }
 
-async fn make_rule(client: &Client) {
+pub async fn make_rule(client: &Client) {
     let rule = from_value(json!({"filter": {"docket": "sealed"}})).unwrap();
     client.call(|gateway| async move { gateway.add_seal_rule(rule).await }).await.unwrap();
 }

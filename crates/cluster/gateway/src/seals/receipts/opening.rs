@@ -1,10 +1,13 @@
 //! Opening a receipt: its answer, less the hits that may no longer be shown.
+//!
+//! Deletes and withholdings bind in every view at once, but a view that lags lacks the latest releases and puts. If those may
+//! bring a hit back, it is judged again in a view that has all that was acknowledged.
 
 use std::sync::Arc;
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
-use tidemark_core::{Commit, CommitStamp, DocKey, PerIndex, PutStamp, Timestamp};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, PerIndex, PutStamp, Timestamp};
 use tidemark_seals::{LaterRules, Orders};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
 use tokio::time::timeout_at;
@@ -22,13 +25,11 @@ use crate::{
     view::{READ_TIMEOUT, Wanted},
 };
 
-/// A receipt's hits, and all that decides whether they are shown.
+/// A receipt's hits, and what is known of its history.
 struct Case {
     hits: Vec<Hit>,
     stamps: Vec<PutStamp>,
-    standings: Vec<Standing>,
     stages: Stages,
-    orders: Orders,
     /// For each index, the time through which it has kept the commits of the receipt's history, if it may have lost any.
     kept_through: PerIndex<Option<Timestamp>>,
     /// No ancestor gave it.
@@ -37,28 +38,33 @@ struct Case {
     highest_stamp: Option<PutStamp>,
 }
 
-/// What becomes of a hit.
-#[derive(Clone, Copy, PartialEq)]
-enum Outcome {
-    Shown,
-    Withheld,
-    /// A later rule matches it, and that rule's sweep may have come too late to find the cited text. So it is shown only if
-    /// searches show that very text.
-    ShownIfCurrent,
-}
-
 impl Case {
-    fn judge(&self, place: usize) -> Outcome {
-        if !self.is_surely_undeleted(place) {
-            return Outcome::Withheld;
-        }
-        let (hit, stage) = (&self.hits[place], &self.stages.keyword);
+    fn later_rules(&self, orders: &Orders) -> Vec<LaterRules> {
+        let stage = &self.stages.keyword;
         let at = CommitStamp { commit: stage.commit, time: stage.commit_time, ..CommitStamp::default() };
-        match self.orders.later_rules(hit.fields.json(), hit.revisions.keyword, at) {
-            LaterRules::None => Outcome::Shown,
-            LaterRules::Swept => Outcome::ShownIfCurrent,
-            LaterRules::Unswept => Outcome::Withheld,
+        self.hits.iter().map(|hit| orders.later_rules(hit.fields.json(), hit.revisions.keyword, at)).collect()
+    }
+
+    /// Whether a hit is shown. Nothing, if a later view may show it. `current` is what searches show, if that has been fetched.
+    fn judge(
+        &self,
+        place: usize,
+        later: LaterRules,
+        standing: &Standing,
+        current: Option<&Fetched>,
+    ) -> Option<bool> {
+        let revisions = self.hits[place].revisions;
+        let hidden = standing.sealed.max(standing.stays_withheld);
+        if later == LaterRules::Unswept || revisions.values().any(|&revision| revision <= hidden) {
+            return Some(false);
         }
+        // A later rule's sweep may have come too late to find the cited text, so searches must show that very text.
+        if later == LaterRules::Swept && !self.cites(place, current?) {
+            let cited = (revisions.keyword, self.stamps.get(place));
+            let is_replaced = current.is_some_and(|it| (it.revisions.keyword, Some(&it.stamp)) >= cited);
+            return is_replaced.then_some(false);
+        }
+        self.is_surely_undeleted(place, standing).then_some(true)
     }
 
     /// Another put of the cited revision may be its redaction, or a draft that a restore brought back.
@@ -79,8 +85,7 @@ impl Case {
 
     /// False if any of a hit's three revisions is deleted or withheld, or might be deleted by a delete that a restore
     /// or a forced recovery lost.
-    fn is_surely_undeleted(&self, place: usize) -> bool {
-        let standing = &self.standings[place];
+    fn is_surely_undeleted(&self, place: usize, standing: &Standing) -> bool {
         self.hits[place].revisions.iter().all(|(index, &revision)| {
             let held = standing.held[index];
             let is_known = match self.kept_through[index] {
@@ -110,43 +115,48 @@ impl Gateway {
         let keys = &Vec::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
         let standings = views.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
-            pin.standings(view, keys.iter().copied()).await
+            Ok((pin.standings(view, keys.iter().copied()).await?, view.seals))
         });
-        let (standings, orders) = try_join(standings, services.seal_orders(wanted.deadline)).await?;
+        let ((standings, acknowledged), orders) =
+            try_join(standings, services.seal_orders(wanted.deadline)).await?;
         let kept_through = PerIndex::from_fn(|index| key.losses.kept_through(index, era));
         // The rows of those releases are stamped by the log's own numbers, which say nothing of an ancestor's rows.
         let is_own = key.losses.backup().is_none();
         let own_commit = stages.keyword.commit.0.checked_sub(views.numbering().offsets.keyword);
         let highest_stamp = own_commit.filter(|_| is_own).map(|own| PutStamp::before(Commit(own)));
-        let case =
-            Arc::new(Case { hits, stamps, standings, stages, orders, kept_through, is_own, highest_stamp });
+        let case = Arc::new(Case { hits, stamps, stages, kept_through, is_own, highest_stamp });
 
         let judged = case.clone();
-        let judge =
-            move || (stated(request), Vec::from_iter((0..judged.hits.len()).map(|it| judged.judge(it))));
-        let (request, mut outcomes) = off_thread(self.env(), wanted.deadline, judge).await?;
+        let judge = move || (stated(request), judged.later_rules(&orders));
+        let (request, later) = off_thread(self.env(), wanted.deadline, judge).await?;
+        let mut verdicts =
+            Vec::from_iter((0..keys.len()).map(|it| case.judge(it, later[it], &standings[it], None)));
 
-        // This view is later than the orders, so it has all that their sweeps have withheld.
-        let unsure =
-            Vec::from_iter((0..keys.len()).filter(|&place| outcomes[place] == Outcome::ShownIfCurrent));
-        if !unsure.is_empty() {
-            let keys = &Vec::from_iter(unsure.iter().map(|&place| keys[place]));
-            let current = views.pinned(&wanted, |pin| async move {
+        // These views are later than the orders, so they have all that their sweeps have withheld. The first waits for nothing.
+        for session in [Commits::default(), acknowledged] {
+            let unsure = Vec::from_iter((0..keys.len()).filter(|&place| verdicts[place].is_none()));
+            if unsure.is_empty() {
+                break;
+            }
+            let (wanted, keys) =
+                (Wanted { session, ..wanted }, &Vec::from_iter(unsure.iter().map(|&it| keys[it])));
+            let now = views.pinned(&wanted, |pin| async move {
                 let view = pin.view().await?;
-                pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None }).await
+                let current =
+                    pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None });
+                try_join(pin.standings(view, keys.iter().copied()), current).await
             });
-            for (place, current) in unsure.into_iter().zip(current.await?) {
-                if current.is_some_and(|current| case.cites(place, &current)) {
-                    outcomes[place] = Outcome::Shown;
-                }
+            let (standings, current) = now.await?;
+            for ((place, standing), current) in unsure.into_iter().zip(standings).zip(current) {
+                verdicts[place] = case.judge(place, later[place], &standing, current.as_ref());
             }
         }
 
         let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
-        for ((rank, hit), outcome) in (1..).zip(&case.hits).zip(outcomes) {
-            match outcome {
-                Outcome::Shown => opened.hits.push(hit.clone()),
-                Outcome::Withheld | Outcome::ShownIfCurrent => opened.withheld.push(rank),
+        for ((rank, hit), is_shown) in (1..).zip(&case.hits).zip(verdicts) {
+            match is_shown {
+                Some(true) => opened.hits.push(hit.clone()),
+                _ => opened.withheld.push(rank),
             }
         }
         Ok(opened)
