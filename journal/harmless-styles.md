@@ -51,3 +51,26 @@ Word's and OpenDocument's named styles were not read at all. Those kinds are now
 Room beside a `span` parted no words. That was common: of 380 files of edgartools, the same 207 load before and after, and 50 of them gain a space, mostly after a list's bullet or number.
 
 31 of the 158 pages were still stored when last drawn, and one of those has been mended since. They hide text by layout alone, such as a box of no height whose text a later box covers, or by broken markup, or they have a title or a closed `details`.
+
+## Overlaps, numbers and disputed fonts
+
+A negative margin, a shift or too little height was harmless by itself, and so was a background. Together they hide text. They are now taken only
+when they are apart, counted in texts, with one for each 8 pixels of the shift. Text may hang 50 pixels off the left of the page, where it could hang 100.
+
+The table counts pages that still load, of those that loaded before. They are edgartools' HTML files under 3 MB, all distinct pastes from word processors in CKEditor 4, and every 300th of CourtListener's Supreme Court opinions.
+The rules were tuned on these, and none was held out.
+
+| Rule | EDGAR, of 207 | Word processors, of 799 | CourtListener, of 208 |
+| --- | --- | --- | --- |
+| An overlap and a cover anywhere in one page are refused | 204 | 793 | 208 |
+| Within eight texts, whatever the shift | 206 | 793 | 208 |
+| The same, and text may hang only 10 pixels off the page, about a browser's margin | 199 | 726 | 208 |
+| **Within the shift's reach, and 50 pixels** | 207 | 793 | 208 |
+
+The six have text about 76 pixels left of the page, where Word has a margin and a browser has none. The page that eight texts refused sets its footnotes' numbers with `margin-bottom:-9pt`.
+So two limits stay, since ending them refuses ordinary pages: a short word that hangs up to 50 pixels off the page, and an overlap whose two sides are far apart in the source, as in a table's rows.
+
+- A list's numbers are now stored, which changed 102 of those texts. Numbers from `counter()` are not, since they need the whole cascade. No page here has one, but Google Docs' saved pages number their lists so, and refusing it would refuse those.
+- Of two rules' fonts the later had counted, which turned English into Greek. If they disagree about a font of signs, the page is now refused. That refused no page here.
+- A bare `<script>` with no end was taken for a remark in angle brackets. It is now refused, as is any other element that hides its text.
+- The two inputs that had left the tests are back. A page that declares XHTML, and nests well, is checked in both readings, which doubles the work on its styles.

@@ -29,6 +29,15 @@ enum Fault {
     },
     /// This element or bar may lie over some text.
     Cover(String),
+    /// This style may bring some text under or onto this element.
+    Overlap {
+        name: String,
+        cause: String,
+    },
+    /// The numbers of a list are not known.
+    Numbering,
+    /// Rules give this text both a font of signs and another.
+    DisputedFont(String),
     /// A style sheet in another file may hide any text.
     UnreadSheet,
     /// It has too many rules to try, or elements that nest deeper than this.
@@ -55,7 +64,12 @@ pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<St
             excerpt(sign)
         ));
     }
-    let text = layout::plain_text(&tags.with_other_brackets_escaped(), input.keep_hidden);
+    let text = match tags.unclosed_hider().filter(|(_, rest)| !input.keep_hidden && !rest.trim().is_empty()) {
+        Some((tag, rest)) => {
+            Err(Fault::Hidden { text: rest.into(), cause: format!("an unclosed {}", excerpt(tag)) })
+        }
+        None => layout::plain_text(&tags.with_other_brackets_escaped(), input.keep_hidden),
+    };
     text.map(Some).map_err(|fault| match fault {
         Fault::EndlessTag => format!("`{column}` has a tag that never ends; mend it, or give --markup none"),
         Fault::Hidden { text, cause } => format!(
@@ -75,6 +89,18 @@ pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<St
             "`{column}` has {}, which is placed so that it may cover text; remove it and any text under it, or give \
              --keep-hidden to make all its text public",
             excerpt(cover.trim())
+        ),
+        Fault::Overlap { name, cause } => format!(
+            "`{column}` has `{cause}`, which may let a `<{name}>` cover text; remove one of them and any text \
+             that it covers, or give --keep-hidden to make all its text public"
+        ),
+        Fault::Numbering => format!(
+            "`{column}` has a list whose `list-style` import does not know, or whose rules disagree about it; give the \
+             list one such as `decimal`, or give --keep-hidden to make all its text public without those numbers"
+        ),
+        Fault::DisputedFont(text) => format!(
+            "`{column}` has {}, to which rules give both a font of signs, such as Symbol, and another; leave it one font",
+            excerpt(text.trim())
         ),
         Fault::UnreadSheet => format!(
             "`{column}` has a style sheet in another file, which may hide some of its text; put the sheet into the page, \

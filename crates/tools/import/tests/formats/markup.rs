@@ -676,3 +676,96 @@ fn a_rule_that_may_not_apply_changes_no_letter() {
         "<style>@media (max-width:1px){p{font-family:Symbol}}</style><p>Shown",
     ]);
 }
+
+#[test]
+fn boxes_may_overlap_only_where_nothing_near_could_hide_text() {
+    assert_hidden(&[
+        "<p><span style='margin-right:-90px'>Jane</span><span style='background:black;padding-right:200px'></span>",
+        "<div style='height:0'>Jane</div><div style='background:white;position:relative'>open<br>more</div>",
+        "<div style='max-height:20px'>A minor<br>Jane</div><img src=bar.png>",
+        "<p style='margin-bottom:-20px'>Jane</p><p style='margin:0;background:black'>&nbsp;</p>",
+        "<p>Jane</p><div style='margin-bottom:-40px'></div><div><p style='background:black'>&nbsp;</div>",
+        "<p style='background:black'>&nbsp;</p><p style='margin-top:-36px'>Jane",
+        "<p style='background:black'>&nbsp;</p><p style='position:relative;top:-36px'>Jane",
+        "<p style='background:black'>&nbsp;</p><p style='position:absolute;top:0'>Jane",
+    ]);
+    assert_converted(&[(
+        "<dt style='margin-bottom:-9pt'>(1)<dd>So.<p>It<p>Is<img src=a.png>",
+        "(1)\n\nSo.\n\nIt\n\nIs",
+    )]);
+    assert_shown(&[
+        "<p style='margin-bottom:-20px'>Shown</p><hr><p style='background:#cceeff'>",
+        "<div style='height:20px'>Shown</div><img src=seal.png>",
+    ]);
+}
+
+#[test]
+fn text_that_is_pushed_out_of_its_box_or_the_page_is_refused() {
+    assert_hidden(&[
+        "<div style='margin-left:-90px'>Jane",
+        "<div style='overflow:hidden;width:300px'><p style='margin-left:400px'>Jane",
+        "<div style='overflow:hidden;width:300px'><p style='text-indent:300px'>Jane",
+        "<div style='overflow:hidden'><p style='margin-left:-40px'>Jane",
+        "<div style='overflow:hidden'><p style='margin-top:-40px'>Jane",
+        "<div style='overflow:hidden'><p style='position:relative;top:40px'>Jane",
+    ]);
+    assert_shown(&[
+        "<div style='overflow:hidden;width:300px'><p style='margin-left:40px;text-indent:-40px'>Shown",
+    ]);
+}
+
+#[test]
+fn what_follows_an_unclosed_script_is_refused() {
+    for tag in
+        ["<script>", "<SCRIPT language=js>", "<script defer>", "<style>", "<template>", "<iframe src=a>"]
+    {
+        assert_hidden(&[&format!("<p>A minor {tag}var name = 'Jane';</p>")]);
+    }
+    assert_shown(&["<p><!-- <script> -->Shown", "<p title='<script>'>Shown"]);
+    assert_converted(&[("<p>See <video omitted> now", "See <video omitted> now")]);
+}
+
+#[test]
+fn a_page_that_declares_xhtml_must_also_show_its_text_as_that() {
+    let page = |body| format!("<?xml version='1.0'?><html xmlns='http://www.w3.org/1999/xhtml'><body>{body}");
+    for body in [
+        "<p style='color:white'><div>Jane</div></p>",
+        "<p hidden=''><b><div>Jane</div></b></p></body></html>",
+        "<style>.a b{display:none}</style><p class=a><div><b>Jane</b></div></p>",
+        "<table style='color:white'><div>Jane</div></table>",
+    ] {
+        assert_hidden(&[&page(body)]);
+    }
+    assert_shown(&[&page("<p style='color:navy'><br/><div>Shown</div></p>")]);
+}
+
+#[test]
+fn a_lists_items_keep_their_numbers() {
+    assert_converted(&[
+        ("<ol><li>One<li><p>Two<li value=9>Nine<li>Ten</ol>", "1. One\n\n2. Two\n\n9. Nine\n\n10. Ten"),
+        ("<ol type=a start=26><li>x<li type=A>y</ol>", "z. x\n\nAA. y"),
+        ("<ol type=I reversed><li>x<ul><li>y</ul><li></ol>", "II. x\n\ny\n\nI."),
+        ("<ol><li><ol start=49 style='list-style:lower-roman inside'><li>x</ol><li>y", "1. xlix. x\n\n2. y"),
+        ("<style>ol{list-style-type:none}</style><ol><li>(a) x", "(a) x"),
+        ("<ol><li style='display:block'>x<li>y", "x\n\n1. y"),
+    ]);
+    for sheet in ["ol{list-style:hebrew}", ".a{list-style:upper-roman} ol{list-style:decimal}"] {
+        assert_refused("f.html", format!("<style>{sheet}</style><ol class=a><li>x"), "", "`list-style`");
+    }
+}
+
+#[test]
+fn letters_are_refused_if_rules_disagree_whether_they_are_signs() {
+    for sheet in [
+        ".a{font-family:Arial} span{font-family:Symbol}",
+        "span{font-family:Symbol} .a{font:medium Arial}",
+        ".a{font-family:inherit} span{font-family:Symbol}",
+        "p{font-family:Symbol} @media (min-width:1px){.a{font-family:Arial}}",
+    ] {
+        assert_refused("f.html", format!("<style>{sheet}</style><p><span class=a>Plain"), "", "one font");
+    }
+    assert_converted(&[
+        ("<style>.a{font-family:Arial} p{font-family:Times}</style><p class=a>a", "a"),
+        ("<style>p{font:9pt Arial;font-family:Symbol}</style><p>a<b style='font-family:initial'>a", "αa"),
+    ]);
+}

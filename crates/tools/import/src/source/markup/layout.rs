@@ -50,6 +50,7 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
                     layout.writer.widen(Gap::Space);
                 }
                 layout.open(name, role, is_of_parallel_reporter(tag));
+                layout.labels.extend(looks.labels.get(&number).cloned());
                 if name == "w:sym" {
                     layout.add(&word_symbol(tag)?);
                 } else if name == "w:nobreakhyphen" {
@@ -64,6 +65,9 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
                 {
                     layout.end_numerator();
                 }
+                if ["li", "ol", "ul"].contains(&&**name) {
+                    layout.write_labels();
+                }
                 let look = styled.get_mut(&**name).and_then(Vec::pop).unwrap_or_default();
                 layout.close(name, look.role_of(name));
                 if look.has_gap_after && Role::of(name) == Some(Role::Inline) {
@@ -74,7 +78,10 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
             Event::Text(text)
                 if text.trim().is_empty() && is_open(&styled, "w:p") && !is_open(&styled, "w:t") => {}
             Event::Text(text) => {
-                let text = look.font.drawn(text).ok_or_else(|| Fault::Signs(text.clone()))?;
+                let text = look.font.drawn(text).ok_or_else(|| match look.font {
+                    Font::Disputed => Fault::DisputedFont(text.clone()),
+                    _ => Fault::Signs(text.clone()),
+                })?;
                 if mem::replace(&mut was_struck, struck.is_open()) != was_struck
                     && let Some(word) = layout.word_continued_by(&text)
                 {
@@ -191,6 +198,8 @@ struct Layout {
     seam: Seam,
     /// Where in the text the last unknown element began that may be a paragraph.
     block_start: usize,
+    /// The numbers of the items that have begun. They wait for a word, to share its paragraph.
+    labels: Vec<String>,
 }
 
 impl Layout {
@@ -268,6 +277,9 @@ impl Layout {
 
     /// Outside any paragraph, line ends are kept, since they may be all that parts the text's paragraphs.
     fn add(&mut self, text: &str) {
+        if !self.labels.is_empty() && !text.trim().is_empty() {
+            self.write_labels();
+        }
         if mem::take(&mut self.seam).parts_words() {
             self.writer.widen(Gap::Word);
         }
@@ -287,6 +299,13 @@ impl Layout {
             } else {
                 self.writer.push(character);
             }
+        }
+    }
+
+    fn write_labels(&mut self) {
+        for label in self.labels.drain(..) {
+            label.chars().for_each(|it| self.writer.push(it));
+            self.writer.widen(Gap::Space);
         }
     }
 

@@ -5,6 +5,8 @@
 
 use std::collections::HashMap;
 
+use super::style::is_unshown;
+
 /// How far a tag may go on after a `<` in one of its values. This keeps the cost of a text in step with its length.
 const MAX_BYTES_AFTER_BRACKET: usize = 2 << 10;
 /// The attributes that HTML lets stand without a value, now or once.
@@ -106,6 +108,26 @@ impl<'a> Tags<'a> {
         self.is_tag(&rest[..length]).then(|| &self.text[at..at + length + 2])
     }
 
+    /// What may be the start of a script or the like that never ends, and all that a browser would then hide.
+    pub fn unclosed_hider(&self) -> Option<(&'a str, &'a str)> {
+        let mut tag_end = 0;
+        self.text.match_indices('<').find_map(|(at, _)| {
+            if at < tag_end {
+                return None;
+            } else if let Some(tag) = self.at(at) {
+                let comment = (tag == "<!--").then(|| self.text[at..].find("-->")).flatten();
+                tag_end = at + comment.unwrap_or(tag.len());
+                return None;
+            }
+            let end = at + 1 + length_of_tag(&self.text.as_bytes()[at + 1..])?;
+            let inside = &self.text[at + 1..end];
+            let mut words = inside.split(char::is_whitespace);
+            let hides = is_unshown(&words.next()?.to_ascii_lowercase())
+                && (inside.contains('=') || !words.any(|it| !it.is_empty() && is_word(it)));
+            hides.then(|| (&self.text[at..=end], &self.text[end + 1..]))
+        })
+    }
+
     fn is_tag(&self, inside: &str) -> bool {
         let name = inside
             .split(char::is_whitespace)
@@ -123,9 +145,6 @@ impl<'a> Tags<'a> {
         let is_name = name.starts_with(|first: char| first.is_ascii_alphabetic())
             && name.chars().all(|it| it.is_ascii_alphanumeric() || "-_:.".contains(it));
         // As in `if a<b and c>d` or `<table omitted>`, unless an end tag is left over for it.
-        let is_word = |word: &str| {
-            !word.starts_with("data-") && !BARE_ATTRIBUTES.split(' ').any(|it| it.eq_ignore_ascii_case(word))
-        };
         let words = inside.trim_end_matches('/').split_whitespace().count();
         let is_prose = !inside.contains('=')
             && (words > 2 || NO_WORDS.split(' ').all(|it| it != name))
@@ -159,6 +178,10 @@ impl<'a> Tags<'a> {
             html
         }
     }
+}
+
+fn is_word(word: &str) -> bool {
+    !word.starts_with("data-") && !BARE_ATTRIBUTES.split(' ').any(|it| it.eq_ignore_ascii_case(word))
 }
 
 /// How many bytes stand before the `>` that ends a tag. As in HTML, a quote counts only at the start of a value.

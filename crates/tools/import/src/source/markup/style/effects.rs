@@ -3,6 +3,7 @@
 use super::{
     css::{Declaration, Part},
     fonts::Font,
+    numbers::Numerals,
 };
 
 /// These can hide nothing, whatever their value. A name that ends in `-` stands for all that begin so.
@@ -11,7 +12,7 @@ const HARMLESS: &str = "align align- background-attachment background-origin bac
     caption-side caret-color cell-spacing cellpadding cellspacing clear column-count column-gap columns \
     counter- cursor direction empty-cells flex flex- font-feature-settings font-kerning font-stretch font-style \
     font-variant font-variant- font-weight gap hanging-punctuation hyphens justify- layout-grid layout-grid- \
-    line-break list-style list-style- min-height orphans overflow-wrap page page-break- \
+    line-break list-style- min-height orphans overflow-wrap page page-break- \
     pointer-events punctuation- quotes row-gap size so-language tab-interval tab-size tab-stops \
     text-align text-align- text-autospace text-decoration- text-justify text-overflow text-rendering text-transform \
     text-underline text-underline- text-wrap transform-origin transition transition- unicode-bidi user-select \
@@ -20,7 +21,7 @@ const HARMLESS: &str = "align align- background-attachment background-origin bac
 /// Words that give a property no value of its own.
 const INHERITED: [&str; 5] = ["auto", "inherit", "initial", "revert", "unset"];
 /// The width of a sheet of paper, which percentages are taken of.
-const PAGE_PIXELS: f32 = 816.0;
+pub const PAGE_PIXELS: f32 = 816.0;
 /// A longer margin or offset than any sheet of paper has room for.
 const FAR_PIXELS: f32 = 1700.0;
 /// A line that is this thick, or a shift that is this long, can cover letters.
@@ -75,7 +76,11 @@ pub enum Effect {
         pixels: f32,
         of_parent: f32,
     },
-    Font(Font),
+    /// Nothing for its parent's.
+    Font(Option<Font>),
+    Numerals(Option<Numerals>),
+    /// It is no item of a list, and so has no number.
+    Unlisted,
     Margin(Side, f32),
     LeftPadding(f32),
     Indent(f32),
@@ -106,7 +111,12 @@ pub enum Effect {
 }
 
 pub fn effects(Declaration { property, value, .. }: &Declaration) -> Vec<Effect> {
-    known(property, value).unwrap_or_else(|| vec![Effect::Unknown])
+    let mut effects = known(property, value).unwrap_or_else(|| vec![Effect::Unknown]);
+    effects.extend(
+        (property == "display" && !value.contains(&Part::Word("list-item".into())))
+            .then_some(Effect::Unlisted),
+    );
+    effects
 }
 
 fn known(property: &str, value: &[Part]) -> Option<Vec<Effect>> {
@@ -130,10 +140,14 @@ fn known(property: &str, value: &[Part]) -> Option<Vec<Effect>> {
         "background" | "background-color" | "background-image" | "mso-highlight" | "mso-shading" => {
             return Some(background(property, value));
         }
+        "font" | "font-family" if INHERITED.contains(&word) => {
+            Font((word == "initial").then(Default::default))
+        }
+        "list-style" | "list-style-type" if ["inherit", "unset"].contains(&word) => Numerals(None),
+        "list-style" | "list-style-type" => Numerals(Some(self::Numerals::named(value))),
         "font" => return font(value),
         "font-size" => font_size(value.first()?)?,
-        "font-family" if INHERITED.contains(&word) => return Some(Vec::new()),
-        "font-family" => Font(family(value)),
+        "font-family" => Font(Some(family(value))),
         "display" => match word {
             "flex" | "grid" | "inline-flex" | "inline-grid" => Display(self::Display::Boxes),
             "block" | "flow-root" | "list-item" | "table" | "table-cell" | "table-row" => {
@@ -296,13 +310,18 @@ fn font_size(part: &Part) -> Option<Effect> {
 
 /// As in `bold 700 10pt/12pt Times New Roman, serif`.
 fn font(value: &[Part]) -> Option<Vec<Effect>> {
-    let is_size = |part: &Part| !matches!(part, Part::Word(_) | Part::Number(100.0..));
+    let is_size = |part: &Part| match part {
+        Part::Word(word) => {
+            ["small", "smaller", "medium", "large", "larger"].iter().any(|it| word.ends_with(it))
+        }
+        part => !matches!(part, Part::Number(100.0..)),
+    };
     let Some(place) = value.iter().position(is_size) else { return Some(Vec::new()) };
     let families = match &value[place + 1..] {
         [Part::Sign('/'), _, families @ ..] => families,
         families => families,
     };
-    Some(vec![font_size(&value[place])?, Effect::Font(family(families))])
+    Some(vec![font_size(&value[place])?, Effect::Font(Some(family(families)))])
 }
 
 fn family(families: &[Part]) -> Font {

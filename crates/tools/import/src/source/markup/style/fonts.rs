@@ -20,6 +20,8 @@ pub enum Font {
     WordPerfect,
     /// One of WordPerfect's other fonts of signs and foreign letters.
     Unknown,
+    /// Rules disagree about which signs it draws.
+    Disputed,
 }
 
 impl Font {
@@ -41,9 +43,9 @@ impl Font {
             Self::Symbol => SYMBOL,
             Self::Wingdings => WINGDINGS,
             Self::WordPerfect => WORDPERFECT,
-            Self::Unknown => ["", ""],
+            Self::Unknown | Self::Disputed => ["", ""],
         };
-        let is_strict = matches!(self, Self::WordPerfect | Self::Unknown);
+        let is_strict = matches!(self, Self::WordPerfect | Self::Unknown | Self::Disputed);
         let sign = |character: char| {
             // Word moves such a font's letters into a private range of Unicode.
             let code = u32::from(character);

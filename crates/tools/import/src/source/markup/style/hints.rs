@@ -18,6 +18,11 @@ pub fn is_opaque(name: &str) -> bool {
     is_among(name, OPAQUE)
 }
 
+/// Whether a browser may show none of its text.
+pub fn is_unshown(name: &str) -> bool {
+    is_among(name, UNSHOWN) || ["dialog", "script", "style"].contains(&name)
+}
+
 /// What hides the element's text whatever its style is, if anything does.
 pub fn hiding(element: ElementRef) -> Option<String> {
     let (name, has) = (element.value().name(), |attribute| element.attr(attribute).is_some());

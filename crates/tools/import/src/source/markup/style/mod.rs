@@ -8,21 +8,26 @@ mod css;
 mod effects;
 mod fonts;
 mod hints;
+mod numbers;
 mod office;
+mod overlaps;
 mod setting;
 mod tree;
 
-use std::rc::Rc;
+use std::{collections::HashMap, mem, rc::Rc};
 
 use scraper::ElementRef;
 
-pub use self::fonts::Font;
 use self::{
     css::{Declaration, Sheets, Target},
     effects::{Display, Effect, Side, WORD_GAP_PIXELS},
+    numbers::{Counters, Numerals},
     office::OfficeStyles,
+    overlaps::{Loose, Overlaps},
     setting::{Rank, Setting, Shape, Style},
+    tree::Syntax,
 };
+pub use self::{fonts::Font, hints::is_unshown};
 use super::{
     Fault,
     events::{Event, attribute},
@@ -42,6 +47,7 @@ pub struct Look {
     pub has_gap_before: bool,
     pub has_gap_after: bool,
     display: Display,
+    is_item: bool,
 }
 
 impl Look {
@@ -55,16 +61,28 @@ impl Look {
     }
 }
 
+#[derive(Default)]
 pub struct Looks {
     /// One for each event.
     pub of_events: Vec<Look>,
     /// The first reason to think that a reader did not see all the text.
     pub doubt: Option<Fault>,
+    /// The numbers of lists' items, such as `iv.`, by their events.
+    pub labels: HashMap<usize, String>,
+    overlaps: Overlaps,
 }
 
 impl Looks {
     pub fn of(events: &[Event]) -> Self {
-        let mut looks = Self { of_events: vec![Look::default(); events.len()], doubt: None };
+        let mut looks = Self::read_as(Syntax::Html, events);
+        if looks.doubt.is_none() && tree::may_be_xhtml(events) {
+            looks.doubt = Self::read_as(Syntax::Xhtml, events).doubt;
+        }
+        looks
+    }
+
+    fn read_as(syntax: Syntax, events: &[Event]) -> Self {
+        let mut looks = Self { of_events: vec![Look::default(); events.len()], ..Self::default() };
         let sheets = sheets(events);
         looks.doubt = sheets.is_incomplete.then_some(Fault::UnreadSheet);
         let mut rules = Vec::from_iter(
@@ -76,7 +94,7 @@ impl Looks {
         rules.retain(|(_, styles)| !styles.is_empty());
         let selectors: usize = rules.iter().map(|(targets, styles)| targets.len() + styles.len()).sum();
         let elements = events.iter().filter(|it| matches!(it, Event::Open(..))).count();
-        match (selectors * elements <= MAX_TRIES).then(|| tree::tree(events)).flatten() {
+        match (selectors * elements <= MAX_TRIES).then(|| tree::tree(events, syntax)).flatten() {
             Some(page) => looks.follow(page.root_element(), &rules, events),
             None => looks.note(Fault::Tangled(tree::MAX_DEPTH)),
         }
@@ -88,7 +106,7 @@ impl Looks {
     }
 
     fn follow(&mut self, root: ElementRef, rules: &[(Vec<Target>, Vec<Style>)], events: &[Event]) {
-        let office = OfficeStyles::of(root);
+        let (office, mut counters) = (OfficeStyles::of(root), Counters::default());
         let mut waiting = vec![(*root, Rc::new(Setting::default()), Display::Usual)];
         while let Some((node, mut setting, mut display)) = waiting.pop() {
             if let Some(element) = ElementRef::wrap(node) {
@@ -97,17 +115,28 @@ impl Looks {
                 if let Some(slot) = tree::event_of(element).and_then(|it| self.of_events.get_mut(it)) {
                     *slot = Look { display: if is_box { Display::Box } else { look.display }, ..look };
                 }
+                if let Some(event) = tree::event_of(element).filter(|_| look.is_item)
+                    && let Some(number) = counters.count(element)
+                {
+                    self.labels.extend(own.numerals.label(number).map(|it| (event, it)));
+                    if own.numerals == Numerals::Unknown {
+                        self.note(Fault::Numbering);
+                    }
+                }
                 (setting, display) = (Rc::new(own), look.display);
             }
             for number in tree::texts_of(node) {
                 let Some(Event::Text(text) | Event::CaseName(text)) = events.get(number) else { continue };
                 self.of_events[number].font = setting.font;
+                setting.loose.iter().for_each(|it| self.overlaps.loose(it));
+                self.overlaps.text(setting.has_placed_dark_ink());
                 if let Some(cause) = setting.doubt(text) {
                     self.note(Fault::Hidden { text: text.clone(), cause });
                 } else if setting.may_cover() && effects::has_bar(text) && text.trim().chars().count() > 1 {
                     self.note(Fault::Cover(text.clone()));
                 }
             }
+            self.doubt = self.doubt.take().or_else(|| self.overlaps.fault.take());
             waiting.extend(node.children().rev().map(|child| (child, setting.clone(), display)));
         }
     }
@@ -136,6 +165,15 @@ impl Looks {
         let start = tree::event_of(element).and_then(|it| events.get(it));
         if matches!(start, Some(Event::Open(_, tag)) if tag.self_closing) {
             own.iter_mut().for_each(|it| it.is_sure = false);
+        }
+        if let Some(Event::Open(_, tag)) = start {
+            let hint = |it| Style {
+                effect: Effect::Numerals(Some(it)),
+                rank: Rank::Hint,
+                is_sure: true,
+                written: "".into(),
+            };
+            own.extend(Numerals::of_tag(name, tag).map(hint));
         }
         // In an old page, a table does not inherit its ink.
         if name == "table" {
@@ -173,6 +211,22 @@ impl Looks {
         {
             self.note(Fault::Cover(format!("<{name}>")));
         }
+        if let Some(cause) =
+            overflowed_height(element, &own, &setting, events).filter(|_| shape == Shape::Block)
+        {
+            setting.loose = Some(Loose { cause, pixels: setting::MARGIN_PIXELS });
+        }
+        setting.loose.iter().for_each(|it| self.overlaps.loose(it));
+        // A rule is too thin to hide a line. A block's background lies under all text, unless the block is positioned.
+        let has_ground = has(&own, Effect::Opaque) && name != "hr";
+        let is_on_top = shape == Shape::Inline || has(&own, Effect::Relative);
+        if (hints::is_opaque(name) && name != "hr") || (has_ground && (is_on_top || setting.is_dark())) {
+            self.overlaps.cover(name);
+        }
+        if has_ground && setting.is_dark() {
+            self.overlaps.dark(name);
+        }
+        let is_item = name == "li" && !sure().any(|it| *it == Effect::Unlisted);
         let (raises, strikes) = (has(&own, Effect::Raises), has(&own, Effect::Strikes));
         let display = display.unwrap_or_default();
         let has_gap = |side| display != Display::Floated && sure().any(|it| *it == Effect::Gap(side));
@@ -182,8 +236,31 @@ impl Looks {
                 matches!(it, Effect::Width(WORD_GAP_PIXELS..) | Effect::LeastWidth(WORD_GAP_PIXELS..))
             });
         let (has_gap_before, has_gap_after) = (has_gap(Side::Left), has_gap(Side::Right) || is_tab);
-        (setting, Look { raises, strikes, font: Font::Usual, has_gap_before, has_gap_after, display })
+        (
+            setting,
+            Look { raises, strikes, font: Font::Usual, has_gap_before, has_gap_after, display, is_item },
+        )
     }
+}
+
+/// The style that gives a box less height than its text may take.
+fn overflowed_height(
+    element: ElementRef,
+    own: &[Style],
+    setting: &Setting,
+    events: &[Event],
+) -> Option<Rc<str>> {
+    let (line_pixels, line_letters) = setting.line();
+    own.iter().find_map(|style| {
+        let Effect::Height(mut room) = style.effect else { return None };
+        let overflows = element.descendants().flat_map(tree::texts_of).any(|number| {
+            let letters =
+                if let Some(Event::Text(text)) = events.get(number) { text.trim().len() } else { 1 };
+            room -= line_pixels * (letters as f32 / line_letters).ceil();
+            room < -line_pixels / 2.0
+        });
+        overflows.then(|| style.written.clone())
+    })
 }
 
 fn sheets(events: &[Event]) -> Sheets {
@@ -218,5 +295,15 @@ fn styles(declarations: &[Declaration], rank: Rank) -> Vec<Style> {
         let effects = effects::effects(declaration).into_iter();
         effects.map(move |effect| Style { effect, rank, is_sure: true, written: written.clone() })
     };
-    declarations.iter().flat_map(of_one).collect()
+    // Within one rule, a later font or kind of numerals replaces an earlier one.
+    let (mut styles, mut given) = (Vec::from_iter(declarations.iter().flat_map(of_one).rev()), Vec::new());
+    styles.retain(|it| {
+        let kind = (mem::discriminant(&it.effect), it.rank);
+        let is_single = matches!(it.effect, Effect::Font(_) | Effect::Numerals(_));
+        let is_replaced = is_single && given.contains(&kind);
+        given.extend((is_single && !is_replaced).then_some(kind));
+        !is_replaced
+    });
+    styles.reverse();
+    styles
 }

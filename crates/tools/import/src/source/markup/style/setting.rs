@@ -6,15 +6,19 @@
 use std::rc::Rc;
 
 use super::{
-    effects::{COVERING_PIXELS, Effect, Paint, Side, USUAL_FONT_PIXELS},
+    effects::{COVERING_PIXELS, Effect, PAGE_PIXELS, Paint, Side, USUAL_FONT_PIXELS},
     fonts::Font,
+    numbers::Numerals,
+    overlaps::Loose,
 };
 
 /// Ink is legible if its lightness differs by this much from its background's. `#333` on black is not.
 const LEAST_CONTRAST: f32 = 0.21;
 const LEAST_FONT_PIXELS: f32 = 3.0;
-/// How far text may reach into the margins of the page, as a hanging indent does.
-const MARGIN_PIXELS: f32 = 100.0;
+/// How far text may reach into the left margin of the page, as a word processor's does.
+const OVERHANG_PIXELS: f32 = 50.0;
+/// How far text may reach into the other margins.
+pub const MARGIN_PIXELS: f32 = 100.0;
 /// A narrower box that cuts off its overflow may cut off words.
 const LEAST_CLIPPED_PIXELS: f32 = 100.0;
 /// The usual width of a letter.
@@ -56,6 +60,19 @@ impl Shades {
         let mixed = |below: f32| lightness * alpha + below * (1.0 - alpha);
         Self(mixed(self.0), mixed(self.1))
     }
+
+    fn stands_out_from(self, other: Self) -> bool {
+        (self.0 - other.1).max(other.0 - self.1) >= LEAST_CONTRAST
+    }
+}
+
+/// A box that cuts off its overflow.
+#[derive(Clone)]
+struct Clip {
+    width: f32,
+    /// Where it begins, from the left of the page's text.
+    left: f32,
+    cause: Rc<str>,
 }
 
 #[derive(Clone)]
@@ -64,11 +81,16 @@ pub struct Setting {
     ground: Shades,
     font_pixels: f32,
     pub font: Font,
+    pub numerals: Numerals,
+    /// The style that lets it, or an ancestor, overlap its neighbours.
+    pub loose: Option<Loose>,
     /// How far the element may begin from the left of the page's text, and its first line from there.
     left: f32,
     indent: f32,
     /// It has left the place that the flow of text gives it.
     pub is_moved: bool,
+    /// It or an ancestor is out of the flow, and no frame keeps room for it.
+    is_placed: bool,
     is_behind: bool,
     /// It or an ancestor has a background, which what is behind the text would lie under.
     is_on_ground: bool,
@@ -79,8 +101,8 @@ pub struct Setting {
     has_fixed_columns: bool,
     /// The least width of it and the boxes around it.
     width: f32,
-    /// That of the innermost box that cuts off its overflow, with the style that says so.
-    clip: Option<(f32, Rc<str>)>,
+    /// The innermost.
+    clip: Option<Clip>,
     is_unwrapped: bool,
     /// The style or element that may hide all text here.
     hiding: Option<Rc<str>>,
@@ -93,9 +115,12 @@ impl Default for Setting {
             ground: Shades::WHITE,
             font_pixels: USUAL_FONT_PIXELS,
             font: Font::Usual,
+            numerals: Numerals::None,
+            loose: None,
             left: 0.0,
             indent: 0.0,
             is_moved: false,
+            is_placed: false,
             is_behind: false,
             is_on_ground: false,
             is_frame: false,
@@ -134,18 +159,19 @@ impl Setting {
             Effect::FontSize { pixels, of_parent } => Some(pixels + of_parent * self.font_pixels),
             _ => None,
         });
-        // A rule that may not apply changes no letter.
-        let font = possible(
-            &Vec::from_iter(
-                styles.iter().filter(|it| it.is_sure && matches!(it.effect, Effect::Font(_))).cloned(),
-            ),
-            self.font,
-            |_, later| later,
-            |effect| match effect {
-                Effect::Font(font) => Some(*font),
-                _ => None,
-            },
-        );
+        let font_of = |effect: &Effect| {
+            if let Effect::Font(it) = effect { Some(it.unwrap_or(self.font)) } else { None }
+        };
+        // A rule that may not apply turns no letter into a sign.
+        let is_plain = self.font == Font::Usual
+            && styles.iter().all(|it| !it.is_sure || font_of(&it.effect).is_none_or(|it| it == Font::Usual));
+        let agreed = |one, other| if one == other { one } else { Font::Disputed };
+        let font = if is_plain { Font::Usual } else { possible(styles, self.font, agreed, font_of) };
+        let agreed = |one, other| if one == other { one } else { Numerals::Unknown };
+        let numerals = possible(styles, self.numerals, agreed, |effect| match effect {
+            Effect::Numerals(it) => Some(it.unwrap_or(self.numerals)),
+            _ => None,
+        });
         let indent =
             possible(styles, if shape == Shape::Table { 0.0 } else { self.indent }, f32::min, |effect| {
                 match effect {
@@ -153,7 +179,7 @@ impl Setting {
                     _ => None,
                 }
             });
-        let mut own = Self { ink, ground, font_pixels, font, indent, ..self.clone() };
+        let mut own = Self { ink, ground, font_pixels, font, numerals, indent, ..self.clone() };
         own.confine(styles, shape);
         own.place(styles, shape, self.is_frame && is_alone);
         own
@@ -175,7 +201,7 @@ impl Setting {
             }
         }
         if let Some(style) = styles.iter().find(|it| it.effect == Effect::Clips) {
-            self.clip = Some((self.width, style.written.clone()));
+            self.clip = Some(Clip { width: self.width, left: self.left, cause: style.written.clone() });
         }
     }
 
@@ -187,11 +213,12 @@ impl Setting {
         let (mut margin, mut padding, mut offset) = (None::<f32>, None::<f32>, None::<f32>);
         let lower =
             |least: &mut Option<f32>, pixels: f32| *least = Some(least.map_or(pixels, |it| it.min(pixels)));
-        self.is_moved |= is_placed && !is_framed;
+        self.is_placed |= is_placed && !is_framed;
+        self.is_moved |= self.is_placed;
         let has_room = |it: &Style| matches!(it.effect, Effect::Height(pixels) if pixels > USUAL_FONT_PIXELS);
         self.is_frame = is_relative && styles.iter().any(has_room);
         for Style { effect, written, .. } in styles {
-            let (mut moves, mut hides) = (false, false);
+            let (mut moves, mut hides, mut pulls) = (false, false, None);
             match *effect {
                 Effect::Hides => hides = true,
                 Effect::Unknown => (moves, hides) = (true, true),
@@ -211,19 +238,24 @@ impl Setting {
                     // A block that reaches sideways has no neighbour there to cover.
                     let is_upright = matches!(side, Side::Top | Side::Bottom);
                     moves = pixels < -COVERING_PIXELS && is_upright != (shape == Shape::Inline);
-                    hides = is_upright && pixels < -MARGIN_PIXELS;
+                    pulls = moves.then_some(-pixels);
+                    hides = is_upright && (pixels < -MARGIN_PIXELS || (moves && self.clip.is_some()));
                     if side == Side::Left {
                         lower(&mut margin, pixels);
                     }
                 }
                 Effect::Offset(side, pixels) if is_placed || is_relative => {
                     moves = pixels.abs() > COVERING_PIXELS;
+                    pulls = (moves && !is_placed).then_some(pixels.abs());
                     match side {
                         Side::Left | Side::Top if is_placed && !self.is_anchored && moves && pixels < 0.0 => {
                             hides = true
                         }
                         Side::Left => lower(&mut offset, pixels),
                         Side::Right if is_relative => lower(&mut offset, -pixels),
+                        Side::Top | Side::Bottom if moves && is_relative && self.clip.is_some() => {
+                            hides = true
+                        }
                         Side::Top => hides = pixels < -MARGIN_PIXELS,
                         Side::Right | Side::Bottom => {
                             hides = !(-MARGIN_PIXELS..FURTHEST_PIXELS).contains(&pixels)
@@ -233,6 +265,11 @@ impl Setting {
                 _ => {}
             }
             self.is_moved |= moves;
+            if let Some(pixels) =
+                pulls.filter(|pixels| self.loose.as_ref().is_none_or(|it| it.pixels < *pixels))
+            {
+                self.loose = Some(Loose { cause: written.clone(), pixels });
+            }
             if hides {
                 self.hide(written.clone());
             }
@@ -251,22 +288,41 @@ impl Setting {
         self.is_moved && !self.is_behind
     }
 
+    /// Whether usual text would be lost on its background.
+    pub fn is_dark(&self) -> bool {
+        !Shades::BLACK.stands_out_from(self.ground)
+    }
+
+    pub fn has_placed_dark_ink(&self) -> bool {
+        self.is_placed && !self.ink.stands_out_from(Shades::BLACK)
+    }
+
+    /// About how high a line is, and how many letters it holds.
+    pub fn line(&self) -> (f32, f32) {
+        (self.font_pixels, self.width.min(PAGE_PIXELS) / (self.font_pixels * LETTER_EMS))
+    }
+
     /// The style that may cut off some of this text.
     fn cutting(&self, text: &str) -> Option<&Rc<str>> {
-        let (room, cause) = self.clip.as_ref()?;
+        let Clip { width, left, cause } = self.clip.as_ref()?;
+        let inset = self.left - left;
+        let room = if inset > MARGIN_PIXELS { width.min(PAGE_PIXELS) } else { *width }
+            - inset
+            - self.indent.max(0.0);
         let runs = text.split(|it: char| it.is_whitespace() && (it == '\n' || !self.is_unwrapped));
         let letters = runs.map(|it| it.trim().chars().count()).max().unwrap_or(0);
-        (letters as f32 * self.font_pixels * LETTER_EMS > *room).then_some(cause)
+        (letters as f32 * self.font_pixels * LETTER_EMS > room
+            || inset + self.indent.min(0.0) < -COVERING_PIXELS)
+            .then_some(cause)
     }
 
     /// Why this text is not known to be seen here.
     pub fn doubt(&self, text: &str) -> Option<String> {
-        let contrast = (self.ink.0 - self.ground.1).max(self.ground.0 - self.ink.1);
         Some(match self.hiding.as_ref().or(self.cutting(text)) {
             Some(cause) => format!("`{cause}`"),
-            None if contrast < LEAST_CONTRAST => "a colour like its background's".into(),
+            None if !self.ink.stands_out_from(self.ground) => "a colour like its background's".into(),
             None if self.font_pixels < LEAST_FONT_PIXELS => "a tiny size".into(),
-            None if self.left + self.indent.min(0.0) < -MARGIN_PIXELS => "a place off the page".into(),
+            None if self.left + self.indent.min(0.0) < -OVERHANG_PIXELS => "a place off the page".into(),
             None => return None,
         })
     }

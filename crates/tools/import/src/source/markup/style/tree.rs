@@ -9,7 +9,10 @@ use ego_tree::NodeRef;
 use html5ever::{parse_document, tendril::TendrilSink};
 use scraper::{ElementRef, Html, HtmlTreeSink, Node};
 
-use crate::source::markup::{events::Event, tags::Role};
+use crate::source::markup::{
+    events::{Event, attribute},
+    tags::Role,
+};
 
 /// The time that a tag takes grows with the elements that are open around it.
 pub const MAX_DEPTH: usize = 1000;
@@ -17,12 +20,36 @@ const NUMBER: &str = "tidemark-event";
 /// The depth is looked at after this many bytes.
 const STEP_BYTES: usize = 4 << 10;
 
+/// HTML has no rule for a name that begins so, and nests it as it is written.
+const AS_WRITTEN: &str = "tidemark-";
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Syntax {
+    Html,
+    Xhtml,
+}
+
+/// Whether the page says that it is XHTML, and its tags nest so that a browser could read it as that.
+pub fn may_be_xhtml(events: &[Event]) -> bool {
+    let (mut open, mut is_declared) = (Vec::new(), false);
+    let nests = events.iter().all(|event| match event {
+        Event::Open(name, tag) if name != "br" => {
+            is_declared |= attribute(tag, "xmlns").is_some_and(|it| it.ends_with("/xhtml"));
+            open.push(name);
+            true
+        }
+        Event::Close(name) if name != "br" => open.pop() == Some(name),
+        _ => true,
+    });
+    nests && is_declared
+}
+
 /// Nothing if its elements nest too deeply.
-pub fn tree(events: &[Event]) -> Option<Html> {
+pub fn tree(events: &[Event], syntax: Syntax) -> Option<Html> {
     let mut parser = parse_document(HtmlTreeSink::new(Html::new_document()), Default::default());
     let mut html = String::new();
     for (number, event) in events.iter().enumerate() {
-        write_event(&mut html, number, event, events[..number].last()).ok()?;
+        write_event(&mut html, number, event, events[..number].last(), syntax).ok()?;
         if html.len() >= STEP_BYTES || number + 1 == events.len() {
             parser.process(html.as_str().into());
             html.clear();
@@ -34,13 +61,30 @@ pub fn tree(events: &[Event]) -> Option<Html> {
             }
         }
     }
-    Some(parser.finish())
+    let mut page = parser.finish();
+    for node in page.tree.values_mut() {
+        if let Node::Element(element) = node
+            && let Some(name) = element.name.local.strip_prefix(AS_WRITTEN)
+        {
+            element.name.local = name.into();
+        }
+    }
+    Some(page)
 }
 
-fn write_event(html: &mut String, number: usize, event: &Event, before: Option<&Event>) -> std::fmt::Result {
+fn write_event(
+    html: &mut String,
+    number: usize,
+    event: &Event,
+    before: Option<&Event>,
+    syntax: Syntax,
+) -> std::fmt::Result {
+    let prefix = |name: &str| {
+        if syntax == Syntax::Xhtml && !["body", "br", "html"].contains(&name) { AS_WRITTEN } else { "" }
+    };
     match event {
         Event::Open(name, tag) => {
-            write!(html, "<{name} {NUMBER}={number}")?;
+            write!(html, "<{}{name} {NUMBER}={number}", prefix(name))?;
             for (attribute, value) in &tag.attributes {
                 let (attribute, value) = (String::from_utf8_lossy(attribute), String::from_utf8_lossy(value));
                 // Selectors are read in lower case too, since old pages match them so.
@@ -56,13 +100,14 @@ fn write_event(html: &mut String, number: usize, event: &Event, before: Option<&
         // HTML leaves `<div/>` open. XML's own elements end there.
         Event::Close(name)
             if matches!(before, Some(Event::Open(opened, tag)) if opened == name && tag.self_closing)
+                && syntax == Syntax::Html
                 && Role::of(name).is_some()
                 && !name.contains(':')
                 && name != "title" =>
         {
             Ok(())
         }
-        Event::Close(name) => write!(html, "</{name}>"),
+        Event::Close(name) => write!(html, "</{}{name}>", prefix(name)),
         Event::Text(text) if text.trim_matches(is_blank).is_empty() => write!(html, " "),
         Event::Text(_) | Event::CaseName(_) => write!(html, " #{number} "),
         Event::Sheet(..) => Ok(()),
