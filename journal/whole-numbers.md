@@ -84,7 +84,7 @@ Part 4, with 4,798 opinions, was then run once on that change (`ce114859`), befo
 | `§ 20-54` | 241 | 0 | 4.2% | 0 |
 
 A tester's own inputs led to two more marks. `½` is no word, so `"$5"` found `$5½`, and a section of a title of the C.F.R. passed for the United States Code's.
-Making the fraction a word would have changed scores. The mark does not say which fraction it is.
+Making the fraction a word would have changed scores. The mark does not say which fraction it is. With both marks, part 5 had at most 0.29% wrong and 0.40% missed in any kind, and neither among 272 hits for `§ 20-54`.
 
 Tuning showed one wrong guess: that a header ends a citation. In `Pp. 6-10.`, a header and `(b)`, phrases pass over the header, so the stop before it must be remembered.
 
