@@ -130,6 +130,18 @@ impl Cluster {
         self.retry("learn the newest commits", async |deadline| self.pass_barrier(deadline).await).await
     }
 
+    /// The same, from a log that no forced recovery had replaced when this was called. Replaced voters still pass barriers,
+    /// and their commits still get later, without the seals since. But they [confirm no write](tidemark_consensus::Fence).
+    pub(crate) async fn newest_past_the_fence(&self) -> Result<PerIndex<CommitStamp>> {
+        let ask = async |deadline| {
+            let confirmed = self.log.submit(Index::Keyword, Submission::default(), deadline).await?;
+            let newest = Some(self.pass_barrier(deadline).await?);
+            let newest = newest.filter(|it| it.keyword.commit >= confirmed.commit);
+            newest.ok_or_else(|| Failure::passing("a forced recovery has replaced the voters that answer"))
+        };
+        self.retry("have the log confirm its newest commits", ask).await
+    }
+
     pub(crate) async fn pass_barrier(&self, deadline: Instant) -> Result<PerIndex<CommitStamp>, Failure> {
         Ok(self.barrier.pass_now(deadline).await.map_err(Failure::passing)?.stamps)
     }

@@ -144,7 +144,7 @@ impl<'a> Follower<'a> {
 
     async fn catch_up(&mut self) -> Result<()> {
         let (asked, was_closed) = (self.cluster.env.now(), self.cluster.may_lack_seals().await?);
-        let newest = self.cluster.newest().await?;
+        let newest = self.cluster.newest_past_the_fence().await?;
         for (index, stamp) in newest.iter() {
             if !self.read_log(index, stamp.commit).await? {
                 self.copy_tombstones().await?;

@@ -1,5 +1,7 @@
 //! Two voters and a gateway are frozen, a recovery is forced without them, and then they wake.
 
+use tidemark_backup::{Archive, Backup, Follower};
+
 use super::*;
 
 struct Story {
@@ -135,6 +137,47 @@ async fn a_woken_gateway_shows_no_filing_that_the_forced_log_has_sealed_and_serv
     cluster.until_healthy(seconds(30)).await.unwrap();
     let session = delete(client, 0).await.unwrap();
     assert_eq!(count_held(client, 0..3, session).await, 1);
+}
+
+/// A restore tells its operator to seal again from the time that the backup's seals reach.
+#[tokio::test(start_paused = true)]
+async fn no_backup_takes_its_seals_to_be_current_on_the_word_of_woken_voters() {
+    let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
+    let (logs, env) = (cluster.with_role(Role::Log), cluster.bed.env("backup:1"));
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let archive =
+        |place: usize| Archive::open(folders[place].path().to_str().unwrap(), seconds(600)).unwrap();
+    let (rpc, progress) = (tidemark_rpc::Rpc::new(env.clone()), &indicatif::ProgressBar::hidden());
+    let source =
+        tidemark_backup::Cluster::connect(env.clone(), rpc, logs.clone(), seconds(60)).await.unwrap();
+    let backup = tidemark_backup::create(&source, archive(0), progress).await.unwrap();
+    let mut follower = Follower::start(&source, backup).await.unwrap();
+
+    let frozen = || logs[1..].iter().chain([&client.address]).map(|node| cluster.bed.speed(node));
+    logs.iter().take(1).chain(&cluster.with_role(Role::Shard)).for_each(|it| {
+        logs[1..].iter().for_each(|voter| cluster.bed.network.cut(voter, it));
+    });
+    cluster.bed.network.cut("backup:1", &logs[0]);
+    frozen().for_each(|it| it.pause());
+    sleep(seconds(10)).await;
+    force_recovery(&cluster, &logs[0]).await.unwrap();
+    let before_the_seal = env.now();
+    delete(&cluster.clients()[1], 1).await.unwrap();
+    sleep(seconds(5)).await;
+    frozen().for_each(|it| it.resume());
+    sleep(seconds(5)).await;
+    delete(&client, 2).await.unwrap_err();
+
+    let (followed, created) =
+        tokio::join!(follower.run(), tidemark_backup::create(&source, archive(1), progress));
+    assert!(followed.is_err() && created.is_err());
+    let backup = Backup::open(archive(0)).await.unwrap();
+    assert!(
+        backup.seals.reach() < before_the_seal,
+        "it lacks the seal, and reaches {}",
+        backup.seals.reach()
+    );
+    assert!(Follower::start(&source, backup).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
