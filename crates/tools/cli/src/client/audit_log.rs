@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tidemark_client::api::{Seal, Status};
+use tidemark_client::api::{NodeRole, NodeState, Seal, Status};
 use tidemark_core::{Cause, DocKey, Doubt, Index, Revision, Sealing, Timestamp, record::Delete, short_hash};
 use tidemark_gateway::audit::{
     ABOUT_TO, AND_MORE, DELETE, END_ORDER, EventNumber, HEAR_OF, KEEP_ORDER, NOT_SAVED, STOP,
@@ -74,13 +74,14 @@ struct Changes {
 pub struct Unknowns {
     rules: LoggedRules,
     gaps: Gaps,
-    ends: Ends,
+    /// `None` once the operator has vouched for them.
+    ends: Option<Ends>,
 }
 
 impl Unknowns {
-    /// The operator says that no log was copied before its gateway had ended.
+    /// The operator says that no gateway is left out, and that no log was copied before its gateway had ended.
     pub fn take_logs_as_whole(&mut self) {
-        self.ends = Ends::default();
+        self.ends = None;
     }
 
     pub fn is_lift_unsure(&self, rule: RuleId) -> bool {
@@ -88,9 +89,9 @@ impl Unknowns {
     }
 
     /// Fails if the cluster may lack a seal although all that the logs have is imported.
-    pub fn check(self, seals_through: Option<Timestamp>) -> Result<()> {
+    pub fn check(self, status: &Status) -> Result<()> {
         const NAMED_GAPS: usize = 10;
-        let gaps = self.gaps.named(seals_through);
+        let gaps = self.gaps.named(whole_through(status));
         ensure!(
             gaps.is_empty(),
             "all else was imported, but the logs lack events, and so perhaps seals. Give every file of each gateway, or \
@@ -98,7 +99,17 @@ impl Unknowns {
             gaps[..gaps.len().min(NAMED_GAPS)].join("\n")
                 + if gaps.len() > NAMED_GAPS { "\nand in further gaps" } else { "" },
         );
-        let open = self.ends.open();
+        let Some(ends) = self.ends else { return Ok(()) };
+        let gateways = status.nodes.iter().filter(|it| it.role == NodeRole::Gateway && has_lost_own(status));
+        let lacking =
+            Vec::from_iter(gateways.filter_map(|it| ends.lack_of(&it.address, it.state != NodeState::Down)));
+        ensure!(
+            lacking.is_empty(),
+            "all was imported, but this cluster may have lost seals that these gateways made:\n{}\nGive the newest files of \
+             every gateway. If a log is lost, repeat that gateway's seals from the source, and add --logs-are-whole",
+            lacking.join("\n")
+        );
+        let open = ends.open();
         ensure!(
             open.is_empty(),
             "all was imported, but these logs don't end with their gateway's stop, so they may have been copied before \
@@ -110,8 +121,15 @@ impl Unknowns {
     }
 }
 
+/// Whether the cluster may have lost seals that its own gateways made. After a restore, the logs are another cluster's.
+fn has_lost_own(status: &Status) -> bool {
+    let writers = status.indexes.values().flat_map(|index| &index.writers);
+    let stand_ins = Vec::from_iter(writers.filter_map(|it| StandIn::named(&it.name)));
+    stand_ins.iter().any(|it| matches!(it, StandIn::Loss)) || status.closed.is_some() && stand_ins.is_empty()
+}
+
 /// The time after which a closed cluster may have lost anything, to a restore or a forced recovery.
-pub fn whole_through(status: &Status) -> Option<Timestamp> {
+fn whole_through(status: &Status) -> Option<Timestamp> {
     let writers = status.indexes.values().flat_map(|index| &index.writers);
     let losses = writers.filter(|it| status.closed.is_some() && StandIn::named(&it.name).is_some());
     losses.map(|it| it.complete_through).min()
@@ -255,7 +273,7 @@ impl Changes {
         });
         (
             entries.chain(rules.of_earlier_releases().into_iter().map(Entry::Rule).map(Ok)),
-            Unknowns { rules, gaps, ends },
+            Unknowns { rules, gaps, ends: Some(ends) },
         )
     }
 }

@@ -45,7 +45,7 @@ pub enum Command {
         /// Take them from these gateways' logs, to make again what a restore or a forced recovery has lost
         #[arg(long, value_name = "LOG", num_args = 1.., conflicts_with = "file")]
         audit_log: Vec<PathBuf>,
-        /// Your word that no log was copied before its gateway had ended, where one ends without a stop event
+        /// Your word that no gateway is left out, and that no log was copied before its gateway had ended
         #[arg(long, requires = "audit_log", conflicts_with = "file")]
         logs_are_whole: bool,
     },
@@ -76,7 +76,7 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             let mut report = import(&client, entries).await.context(UNFINISHED)?;
             report.note_unsure_lifts(|rule| unknowns.is_lift_unsure(rule));
             format.print(&report, ToString::to_string)?;
-            unknowns.check(audit_log::whole_through(&patiently(async || client.status().await).await?))
+            unknowns.check(&patiently(async || client.status().await).await?)
         }
     }
 }

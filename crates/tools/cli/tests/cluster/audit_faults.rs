@@ -122,6 +122,39 @@ async fn a_copy_of_a_log_counts_as_whole_only_by_a_stop_or_the_operators_word() 
 }
 
 #[tokio::test]
+async fn after_a_forced_recovery_an_import_needs_the_newest_log_of_every_gateway() {
+    let (mut cluster, desk) = (small_cluster().await, Desk::new());
+    let [first, second] = ["gateway-1", "gateway-2"].map(|name| cluster.node(name).log_file.clone());
+    let [first_address, second_address] =
+        ["gateway-1", "gateway-2"].map(|name| cluster.node(name).plan.address.to_string());
+    let mut gateway =
+        restart_gateway(&mut cluster, |it| _ = it.arg("--stop-with-stdin").stdin(Stdio::piped())).await;
+    assert!(gateway.wait().await.unwrap().success(), "waiting closes its input");
+    let early = desk.path().join("early");
+    fs::copy(&first, &early).unwrap();
+    let _gateway = restart_gateway(&mut cluster, |_| {}).await;
+    crate::backup::replays::force_recovery(&mut cluster).await;
+    let is_back = async || {
+        let status = cluster.get("/v1/status").await.ok()?;
+        let mut nodes = status["nodes"].as_array()?.iter();
+        nodes.any(|it| it["address"] == first_address && it["state"] == "ready").then_some(())
+    };
+    eventually("the status lists the gateway", is_back).await;
+
+    let import = async |options: &str, logs: &[&std::path::PathBuf]| {
+        let logs = Vec::from_iter(logs.iter().map(|it| it.display().to_string())).join(" ");
+        desk.run(&cluster, &format!("seals import {options}--audit-log {logs}")).await
+    };
+    assert_says(&import("", &[&first]).await.unwrap_err(), &[&format!("{second_address} has no log")]);
+    assert_says(
+        &import("", &[&early, &second]).await.unwrap_err(),
+        &[&format!("{first_address} is running")],
+    );
+    import("--logs-are-whole ", &[&early]).await.unwrap();
+    import("", &[&first, &second]).await.unwrap();
+}
+
+#[tokio::test]
 async fn an_import_repeats_no_delete_that_the_log_refused() {
     let mut cluster = small_cluster().await;
     let session = cluster.load(&ranked(0..1)).await;

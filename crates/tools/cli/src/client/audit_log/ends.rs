@@ -7,6 +7,8 @@
 //! | Its last file is the very one that it wrote | No copy was made |
 //!
 //! That leaves a copy of the log of a gateway that still runs, or was killed. Only the operator knows when it was made.
+//!
+//! Whole runs may be missing too. That shows if the logs are those of the cluster that imports them, which lists its gateways.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +25,11 @@ enum Run {
 pub struct Ends {
     /// The time and the file of each run's last event.
     lasts: BTreeMap<Run, (Option<Timestamp>, String)>,
-    whole: BTreeSet<Run>,
+    /// The runs that have a stop event, or are followed by another.
+    over: BTreeSet<Run>,
+    /// Those whose last file is no copy.
+    uncopied: BTreeSet<Run>,
+    by_address: BTreeMap<String, BTreeSet<Run>>,
     files_begun: usize,
     file: OpenFile,
 }
@@ -46,7 +52,7 @@ impl Ends {
     }
 
     pub fn end_file(&mut self) {
-        self.whole.append(&mut self.file.writers);
+        self.uncopied.append(&mut self.file.writers);
     }
 
     /// For an event that comes before an act.
@@ -69,9 +75,10 @@ impl Ends {
             .runs
             .iter()
             .filter(|(other, at)| **other != run && at.as_deref().is_none_or(|at| at == address));
-        self.whole.extend(earlier.map(|(&other, _)| other));
+        self.over.extend(earlier.map(|(&other, _)| other));
         self.note_event(Some(number), time);
         self.file.runs.insert(run, Some(address.into()));
+        self.by_address.entry(address.into()).or_default().insert(run);
         if self.file.identity.as_deref() == Some(identity) {
             self.file.writers.insert(run);
         }
@@ -83,12 +90,24 @@ impl Ends {
     }
 
     pub fn note_stop(&mut self, run: u64) {
-        self.whole.insert(Run::Named(run));
+        self.over.insert(Run::Named(run));
+    }
+
+    /// What the logs lack of a gateway, if that shows.
+    pub fn lack_of(&self, address: &str, is_running: bool) -> Option<String> {
+        match self.by_address.get(address) {
+            None => Some(format!("{address} has no log")),
+            Some(runs) if is_running && runs.is_subset(&self.over) => {
+                Some(format!("{address} is running, but its log ends with an earlier run"))
+            }
+            Some(_) => None,
+        }
     }
 
     /// Where each run that may go on breaks off.
     pub fn open(self) -> Vec<String> {
-        let open = self.lasts.into_iter().filter(|(run, _)| !self.whole.contains(run));
+        let is_whole = |run: &Run| self.over.contains(run) || self.uncopied.contains(run);
+        let open = self.lasts.into_iter().filter(|(run, _)| !is_whole(run));
         open.map(|(_, (time, file))| time.map_or(file.clone(), |time| format!("{file}, after {time}")))
             .collect()
     }

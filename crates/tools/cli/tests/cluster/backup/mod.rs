@@ -13,7 +13,7 @@ mod outages;
 mod past_seals;
 mod receipts;
 mod refusals;
-mod replays;
+pub mod replays;
 mod roles;
 mod s3;
 mod seals;

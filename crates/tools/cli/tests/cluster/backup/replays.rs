@@ -15,7 +15,7 @@ const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
 const SEAL: &str = "seal --where docket=sealed --forever";
 
 /// Nothing is lost.
-pub(super) async fn force_recovery(cluster: &mut Cluster) {
+pub async fn force_recovery(cluster: &mut Cluster) {
     for name in ["log-1", "log-2"] {
         cluster.node(name).kill().await;
     }
