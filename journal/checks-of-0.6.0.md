@@ -26,7 +26,7 @@ The 26 scripts that do not behave were judged by their last lines.
 | Not traced. A development build on a busy machine got 429, or ran out of time | `counts_slow_with_deletes`, `hold_leaks_memory` |
 
 **A tester** tried seals, restores, imports and the recovery runbook on real processes for about 17 minutes, and saw no leak or loss but in a second cluster.
-It found that sealing a rule's filings passes over corrected drafts, which is open; that `adopt` named nodes that did not follow; and that two messages named a deleted command. The last two were mended, and their scripts were not run again.
+It found that sealing a rule's filings passes over corrected drafts, which [is fixed](leads-of-0.6.0.md); that `adopt` named nodes that did not follow; and that two messages named a deleted command. The last two were mended, and their scripts were not run again.
 
 **A second reader** saw five files: `last_copies`, `thin_links`, `erasure`, `full_disks` and `voter_changes`. It called the two new expected failures weaker, since a failure anywhere, or any slowdown, would pass. The handover now fails only at its last line. The thin link has no second bound.
 It noted that the erasure's test no longer has puts that arrive at a full disk. It read no other changed test and no script.
@@ -55,12 +55,8 @@ The outside check with `--clerks` raised these in a full run of the tests. Both 
 
 - **The full log.** After the handover in `last_copies`, each log node kept its one 600 KB batch file for 160 simulated seconds, while its Raft logs filled the rest of the 1 MB. Why it is not trimmed is unknown.
 - **The thin link.** The shard receives 332 KB for 250 KB of batches, so a hedge probably fetches two twice. From second 2 to 8 its heartbeats get no reply. It is not ready after 16 s either, so it may never be.
-- Backups' reads carry no era, so a backup that is pointed at replaced voters is not refused by the fence.
-- `--public --whole` on a correction that kept its veiled revision shows the draft in old receipts. That follows the design, but the upgrade steers admins to it.
-- A date in a rule's filter is not read if it has invisible characters.
-- If two clusters made the same rule, an import does not carry a release, so the filing stays withheld.
+- Five leads on seals and backups [have been settled](leads-of-0.6.0.md).
 - Files from between two builds of this work made a shard panic, in `postings/blocks.rs`. The keyword format had changed under one number.
-- `seal --where --forever` says "Withheld N filings for ever", though an admin can release them.
 
 ## What slowed the work
 

@@ -38,7 +38,7 @@ impl From<Cause> for DoubtCause {
             Cause::UnknownOutcome => Self::UnknownOutcome,
             Cause::Veil => Self::Veil,
             Cause::Reopened => Self::Reopened,
-            Cause::EarlierRevision => Self::EarlierRevision,
+            Cause::EarlierRevision | Cause::EarlierRevisionOf { .. } => Self::EarlierRevision,
             Cause::AfterSeal => Self::AfterSeal,
         }
     }
@@ -89,6 +89,9 @@ impl Withheld {
 pub struct DoubtQuery {
     /// Lists only this filing.
     pub id: Option<String>,
+    /// Lists what there is to seal of this rule: each filing with the highest `revision` that the rule withholds, also where
+    /// a later one is shown.
+    pub rule: Option<String>,
     pub cursor: Option<String>,
 }
 
@@ -105,12 +108,15 @@ pub struct DoubtedFiling {
     pub id: Option<String>,
     /// A hash of its id.
     pub key: String,
-    /// The one that a settlement decides on: that of its text, or with `only_vectors` the highest that is withheld.
+    /// The one that a settlement decides on: that of its text if that is withheld, and otherwise the highest that is.
     #[schema(value_type = Option<u64>)]
     pub revision: Option<Revision>,
-    /// Its text is shown, or it has none. Only vectors are withheld.
+    /// Its text is shown, or it has none. Of what the indexes hold, only vectors may be withheld.
     #[serde(default)]
     pub only_vectors: bool,
+    /// No index holds a revision that is withheld, though a hold, a receipt or a backup may. It is listed only by `id` or `rule`.
+    #[serde(default)]
+    pub only_drafts: bool,
     /// It can be released only `whole`, or once it has a text under a higher revision. With `only_vectors`, newer vectors do too.
     #[serde(default)]
     pub needs_revision: bool,
@@ -124,7 +130,7 @@ pub struct DoubtedFiling {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct ListedDoubt {
     pub cause: DoubtCause,
-    /// The rule that raised it, if one did. That rule's `id` is this, or this with a suffix.
+    /// The rule that it is for, if any. That rule's `id` is this, or this with a suffix.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rule: Option<String>,
     /// It hides the revisions up to this one.
@@ -137,7 +143,7 @@ impl ListedDoubt {
         Self { cause: doubt.cause.into(), rule: doubt.rule(), through: doubt.through }
     }
 
-    /// Whether the rule with this id raised it, or an earlier one with the same filter and extent.
+    /// Whether it is for the rule with this id, or an earlier one with the same filter and extent.
     pub fn is_of(&self, id: &str) -> bool {
         let suffix =
             self.rule.as_ref().and_then(|name| id.to_ascii_lowercase().strip_prefix(name).map(String::from));

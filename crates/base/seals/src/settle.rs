@@ -3,6 +3,8 @@
 //! A decision names the doubts that were listed, and no others. So it is safe to save at any later time: a text that a rule has
 //! caught meanwhile has a doubt of its own.
 
+use std::collections::BTreeSet;
+
 use tidemark_core::{
     Cause, Digest, DocKey, Doubt, Revision, Sealing, Settled, limits::MAX_REVISION, short_hash,
 };
@@ -21,7 +23,7 @@ pub struct Case<'a> {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Settlement {
     pub sealed: Option<Revision>,
-    pub withheld: Option<Doubt>,
+    pub withheld: Vec<Doubt>,
     pub released: Vec<Settled>,
 }
 
@@ -34,7 +36,8 @@ impl Case<'_> {
         self.over(revision).next().is_some()
     }
 
-    /// Shows the text's revision and later ones. Earlier ones stay withheld, since the vector indexes may still hold them.
+    /// Shows the text's revision and later ones. Earlier ones stay withheld, since the vector indexes may still hold them. They
+    /// do so for each rule that is released, and once for all other causes.
     ///
     /// It is refused if no text is withheld, or if another text of this revision or a higher one was caught. Vectors name only their
     /// revision, so that text's would be shown.
@@ -45,11 +48,16 @@ impl Case<'_> {
         }
         let mut released = Vec::from_iter(self.over(revision).map(|it| Settled::release(self.key, it.nonce)));
         released.sort_unstable();
-        let earlier = || Doubt {
-            cause: Cause::EarlierRevision,
-            ..Doubt::through(self.key, Revision(revision.0 - 1), short_hash(&(revision, &released)))
+        let causes = BTreeSet::from_iter(self.over(revision).map(|it| match it.rule_and_extent() {
+            Some((rule, through)) => Cause::EarlierRevisionOf { rule, through },
+            None => Cause::EarlierRevision,
+        }));
+        let name = short_hash(&(revision, &released));
+        let earlier = |cause| Doubt {
+            cause,
+            ..Doubt::through(self.key, Revision(revision.0 - 1), short_hash(&(name, cause)))
         };
-        let withheld = (revision.0 > 1).then(earlier);
+        let withheld = causes.into_iter().filter(|_| revision.0 > 1).map(earlier).collect();
         Some(Settlement { sealed: None, withheld, released })
     }
 
@@ -59,7 +67,7 @@ impl Case<'_> {
         Settlement { released, ..Settlement::default() }
     }
 
-    /// Destroys the revisions through one that is withheld. No later rule can read those, so unless a later text is shown
+    /// Destroys the revisions through one that is withheld. No later rule can read those, so unless a later text is there
     /// already, the next one needs a person's word.
     pub fn seal(&self, through: Revision) -> Settlement {
         let all = Revision(MAX_REVISION);
@@ -68,7 +76,8 @@ impl Case<'_> {
             if_sealed: Sealing::Delete(all),
             ..Doubt::through(self.key, all, short_hash(&("sealed", through)))
         };
-        let is_shown = self.text.is_some_and(|(revision, _)| !self.hides(revision));
-        Settlement { sealed: Some(through), withheld: (!is_shown).then(later), released: Vec::new() }
+        let keeps_text = self.text.is_some_and(|(revision, _)| revision > through);
+        let withheld = Vec::from_iter((!keeps_text).then(later));
+        Settlement { sealed: Some(through), withheld, released: Vec::new() }
     }
 }

@@ -140,12 +140,22 @@ impl Client {
 
     /// Every filing that is withheld until an admin decides.
     pub async fn withheld(&self) -> Result<Vec<DoubtedFiling>, Error> {
-        let (mut filings, mut query) = (Vec::new(), String::new());
+        self.doubts(None).await
+    }
+
+    /// Each filing with the highest revision that a rule withholds, also where a later one is shown.
+    pub async fn withheld_by_rule(&self, rule: &str) -> Result<Vec<DoubtedFiling>, Error> {
+        self.doubts(Some(rule)).await
+    }
+
+    async fn doubts(&self, rule: Option<&str>) -> Result<Vec<DoubtedFiling>, Error> {
+        let first = rule.map_or(String::new(), |rule| format!("?rule={}", escaped(rule)));
+        let (mut filings, mut query) = (Vec::new(), first.clone());
         loop {
             let page: DoubtPage = self.get(format!("/v1/doubts{query}")).await?;
             filings.extend(page.filings);
             let Some(cursor) = page.cursor else { return Ok(filings) };
-            query = format!("?cursor={}", escaped(&cursor));
+            query = format!("{first}{}cursor={}", if rule.is_some() { '&' } else { '?' }, escaped(&cursor));
         }
     }
 

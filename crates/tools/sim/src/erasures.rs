@@ -48,7 +48,8 @@ async fn write(client: &Client, index: Index, ops: Vec<Op>) -> Result<Session> {
 
 async fn settle(client: &Client, secret: Secret, finding: Finding) -> Result<Session> {
     let settled = client.call(move |gateway| async move {
-        let listed = gateway.doubts(DoubtQuery { id: Some(secret.id()), cursor: None }).await?.filings;
+        let listed =
+            gateway.doubts(DoubtQuery { id: Some(secret.id()), ..DoubtQuery::default() }).await?.filings;
         let looks = listed.into_iter().map(|it| it.look).collect();
         gateway.settle(SettleRequest { finding, whole: false, looks }).await
     });

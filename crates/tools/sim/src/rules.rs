@@ -208,7 +208,7 @@ impl Load {
             let page = client.call(move |gateway| async move { gateway.doubts(query).await }).await?;
             filings.extend(page.filings);
             let Some(cursor) = page.cursor else { break };
-            query = DoubtQuery { id: None, cursor: Some(cursor) };
+            query = DoubtQuery { cursor: Some(cursor), ..DoubtQuery::default() };
         }
         filings.retain(|it| whole || it.revision == Some(Revision(2)) && !it.only_vectors);
         filings.truncate(SettleRequest::MAX_LOOKS);

@@ -22,6 +22,8 @@ impl Store {
             let (table, limit) = (&self.documents.table, request.limit as usize);
             let ordinals: Vec<_> = match &request.keys {
                 Some(keys) => keys.iter().filter_map(|&key| table.find(key)).collect(),
+                // The drafts of a corrected filing may have expired.
+                None if request.rule.is_some() => table.unusual.with_doubts.members().collect(),
                 None => table.unusual.doubted.members().collect(),
             };
             let mut page = BTreeMap::new();
@@ -34,9 +36,17 @@ impl Store {
                 }
                 check(stop)?;
                 let document = table.lock(ordinal);
-                let is_listed = match request.keys {
-                    Some(_) => document.doubted(&reader.view) > document.sealed(&reader.view.seals),
-                    None => document.awaits_admin(&reader.view),
+                let (view, sealed) = (&reader.view, document.sealed(&reader.view.seals));
+                let is_listed = match (&request.keys, request.rule) {
+                    (Some(_), _) => document.doubted(view) > sealed,
+                    (None, Some(rule)) => {
+                        let held = document.kept(view).values().flatten().map(|it| it.revision()).max();
+                        document.doubts_above(view, sealed).any(|(_, it)| {
+                            it.last_hidden(held.unwrap_or_default()) > sealed
+                                && it.rule_and_extent().is_some_and(|(its, _)| its == rule)
+                        })
+                    }
+                    (None, None) => document.awaits_admin(view),
                 };
                 if document.key == key && is_listed {
                     page.insert(key, ordinal);

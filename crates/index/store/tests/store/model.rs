@@ -417,7 +417,8 @@ impl Model {
     pub fn check_doubts(&self, store: &Store, view: View, limit: u32) {
         let mut listed: Vec<(DocKey, Vec<Doubt>)> = Vec::new();
         loop {
-            let request = ListDoubts { view, keys: None, after: listed.last().map(|it| it.0), limit };
+            let request =
+                ListDoubts { view, keys: None, rule: None, after: listed.last().map(|it| it.0), limit };
             let page = store.list_doubts(&request, &|| false).unwrap();
             let is_last = page.len() < limit as usize;
             listed.extend(page.into_iter().map(|it| (it.key, it.doubts)));

@@ -6,8 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidemark_client::{
     Client,
-    api::{DoubtPage, DoubtedFiling, Finding, SettleRequest},
+    api::{DoubtCause, DoubtPage, DoubtedFiling, Finding, SettleRequest},
 };
+use tidemark_seals::RuleId;
 
 use super::{
     listed::{self, Listing, ListingFile},
@@ -18,8 +19,9 @@ use super::{
 /// A message names no more filings than this.
 const MOST_NAMED: usize = 20;
 
-const UNLISTED_DRAFTS: &str = "Warning: this seals only the filings that are listed. Where a later revision has been released or is \
-    shown, the earlier ones stay withheld but are not sealed. Seal those with `tidemark seal ID --through N`.";
+/// A correction that kept its revision tempts an admin to release it whole.
+pub(super) const WHOLE: &str =
+    "Never use --whole for a redaction: it shows the draft too, in old receipts and by its vectors";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("finding").required(true))]
@@ -27,7 +29,8 @@ const UNLISTED_DRAFTS: &str = "Warning: this seals only the filings that are lis
 pub struct Settle {
     #[arg(value_name = "ID", group = "filings")]
     ids: Vec<String>,
-    /// Every filing that this rule withholds. With --public, none that is withheld for another cause too
+    /// Every filing that this rule withholds. With --sealed, also the drafts of those that are shown. With --public, none that is
+    /// withheld for another cause too
     #[arg(long, group = "filings")]
     rule: Option<String>,
     /// Every filing that `tidemark seals withheld` lists
@@ -36,7 +39,7 @@ pub struct Settle {
     /// Show the listed revision and later ones. Earlier ones stay withheld
     #[arg(long, group = "finding")]
     public: bool,
-    /// With --public, show every revision that is not sealed, as after a mistake or an unsealing
+    /// With --public, show every revision that is not sealed, drafts included, as after a mistake or an unsealing
     #[arg(long, conflicts_with = "sealed")]
     whole: bool,
     /// Seal the listed revision and earlier ones, which cannot be undone. Later ones stay withheld
@@ -48,20 +51,20 @@ pub struct Settle {
 }
 
 impl Settle {
-    /// An admin who names a filing that the listing lacks has heard of it in another way.
+    /// An admin who names a filing that the listing lacks has heard of it in another way. No listing has the drafts of
+    /// a filing that is shown.
     fn has_changed(&self, filing: &DoubtedFiling, listed: &Listing) -> bool {
         match listed.get(&filing.key) {
             Some(digest) => *digest != filing.digest,
-            None => self.ids.is_empty() && !listed.is_empty(),
+            None => self.ids.is_empty() && !filing.only_drafts && !listed.is_empty(),
         }
     }
 
-    /// Whether a decision on the rule reaches no further than the rule does: it destroys nothing that the rule leaves, and
-    /// shows nothing that another cause withholds.
+    /// Whether a release from the rule shows nothing that another cause withholds.
     fn stays_within(&self, rule: &str, filing: &DoubtedFiling) -> bool {
         let doubts = filing.doubts.iter().filter(|it| self.whole || filing.revision <= Some(it.through));
         let (own, others): (Vec<_>, Vec<_>) = doubts.partition(|it| it.is_of(rule));
-        !own.is_empty() && (self.sealed || others.is_empty())
+        !own.is_empty() && others.is_empty()
     }
 
     fn decision(&self) -> (Finding, &'static str) {
@@ -102,8 +105,7 @@ impl Report {
         let refused = (!self.refused.is_empty()).then(|| {
             format!(
                 "these were not released, since only their vectors are withheld, or another text of their revision or a higher one was \
-                 caught: {}. Have each sent to all three indexes under a higher revision. If all its texts may be shown, \
-                 add --whole",
+                 caught: {}. Have each sent to all three indexes under a higher revision. {WHOLE}",
                 some(&self.refused)
             )
         });
@@ -167,18 +169,24 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
         file.keep(&listed);
     }
     format.print(&report, |it| it.describe(decision))?;
-    if args.sealed && args.ids.is_empty() {
-        note(UNLISTED_DRAFTS);
-    }
     report.check()
 }
 
 async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<Vec<DoubtedFiling>> {
     let needs_all = args.ids.is_empty() || args.ids.iter().any(|id| id.starts_with("key:"));
-    let mut all = if needs_all { patiently(async || client.withheld().await).await? } else { Vec::new() };
+    let mut all = match &args.rule {
+        Some(rule) if rule.parse::<RuleId>().is_err() => Vec::new(),
+        Some(rule) if args.sealed => patiently(async || client.withheld_by_rule(rule).await).await?,
+        _ if needs_all => patiently(async || client.withheld().await).await?,
+        _ => Vec::new(),
+    };
     if let Some(rule) = &args.rule {
-        all.retain(|filing| filing.doubts.iter().any(|it| it.is_of(rule)));
-        report.left.extend(all.extract_if(.., |it| !args.stays_within(rule, it)).map(|it| name(&it)));
+        if args.public {
+            // What a release has left withheld yields only to a whole one.
+            let yields = |cause| args.whole || cause != DoubtCause::EarlierRevision;
+            all.retain(|filing| filing.doubts.iter().any(|it| it.is_of(rule) && yields(it.cause)));
+            report.left.extend(all.extract_if(.., |it| !args.stays_within(rule, it)).map(|it| name(&it)));
+        }
         if all.is_empty() {
             ensure!(report.left.is_empty(), "{}", left_out(&report.left));
             let rules = patiently(async || client.seal_rule_list().await).await?;
@@ -209,6 +217,7 @@ fn name(filing: &DoubtedFiling) -> String {
 fn rows(filings: &[DoubtedFiling]) -> String {
     let rows = filings.iter().flat_map(|filing| {
         let remark = match filing {
+            DoubtedFiling { only_drafts: true, .. } => " (only drafts)",
             DoubtedFiling { only_vectors: true, .. } => " (only vectors)",
             DoubtedFiling { needs_revision: true, .. } => " (needs a higher one)",
             _ => "",

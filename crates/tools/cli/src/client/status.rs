@@ -91,8 +91,9 @@ fn describe(status: &Status) -> String {
         format!(
             "The upgrade withholds {} of them, which an earlier release had veiled or found public, and has destroyed none. Some \
              may have been shown before. `tidemark seals settle ID --public` releases one. If that is refused, have it sent under \
-             a higher revision, or add `--whole` if all its texts may be shown.",
-            status.doubts_of_upgrade
+             a higher revision. {}.",
+            status.doubts_of_upgrade,
+            super::doubts::WHOLE
         )
     }));
     parts.extend(status.awaiting_adoption.iter().map(|node| {

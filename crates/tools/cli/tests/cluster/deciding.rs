@@ -1,5 +1,8 @@
 //! An admin lists the withheld filings and decides on them, with the commands. Other tests use its helpers.
 
+use std::ops::Range;
+
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tidemark_core::{Commit, Condition, Filter, Revision, Scalar, Timestamp};
 use tidemark_seals::{Extent, Fact, SealOrder, StandingOrder};
@@ -48,6 +51,15 @@ pub async fn withheld(cluster: &Cluster) -> Vec<usize> {
     let mut ranks = Vec::from_iter(listed["filings"].as_array().unwrap().iter().map(rank));
     ranks.sort_unstable();
     ranks
+}
+
+async fn deleted(cluster: &Cluster, ranks: Range<usize>) -> Value {
+    join_all(ranks.map(|rank| deleted_revision(cluster, rank))).await.into()
+}
+
+async fn causes(cluster: &Cluster, rank: usize) -> Value {
+    let listed = cluster.get(&format!("/v1/doubts?id={}", name(rank))).await.unwrap();
+    listed["filings"][0]["doubts"].as_array().unwrap().iter().map(|it| it["cause"].clone()).collect()
 }
 
 /// Imports what `seal --where docket=… --through 1` left in the files of 0.5.0, without its deletes.
@@ -131,7 +143,7 @@ async fn a_correction_under_the_caught_revision_is_refused_with_its_remedy() {
     cluster.load(&[in_docket(0, 1, "open"), in_docket(1, 2, "open")]).await;
     assert_says(&desk.run(&cluster, "seals withheld").await.unwrap(), &["1 (needs a higher one)"]);
     let refusal = desk.run(&cluster, "seals settle --all --public").await.unwrap_err();
-    assert_says(&refusal, &[&name(0), "under a higher revision", "--whole"]);
+    assert_says(&refusal, &[&name(0), "under a higher revision", "Never use --whole for a redaction"]);
     assert_eq!(shown(&cluster).await, names([1]));
 
     cluster.load(&[in_docket(0, 2, "open")]).await;
@@ -157,12 +169,98 @@ async fn a_decision_on_a_rule_reaches_no_further_than_that_rule() {
     let released = decide(&a, "--public").await;
     assert_eq!((&released["settled"], shown(&cluster).await), (&json!([name(0)]), names([0])));
     let sealed = decide(&a, "--sealed").await;
-    assert_eq!((&sealed["settled"], &sealed["left"]), (&json!([name(1)]), &json!([name(2)])));
-    assert_eq!(deleted_revision(&cluster, 2).await, Value::Null);
+    assert_eq!((sealed["settled"].as_array().unwrap().len(), &sealed["left"]), (2, &json!([])));
+    assert_eq!(deleted(&cluster, 0..4).await, json!([null, 1, 1, null]));
+    assert_eq!((withheld(&cluster).await, causes(&cluster, 2).await), (vec![2, 3], json!(["rule"])));
     for count in [2, 0] {
         assert_eq!(decide(&b, "--sealed").await["settled"].as_array().unwrap().len(), count);
     }
     assert_eq!((shown(&cluster).await, withheld(&cluster).await), (names([0]), vec![]));
+}
+
+#[tokio::test]
+async fn sealing_a_rule_seals_the_drafts_of_its_corrected_filings_and_no_correction() {
+    for extent in ["--forever", "--through 5"] {
+        let (cluster, desk) = start().await;
+        cluster.load(&[0, 1, 2, 3, 4].map(|rank| in_docket(rank, 1, "sealed"))).await;
+        cluster.load(&[in_docket(5, 1, "other")]).await;
+        let rule = make_rule(&cluster, "sealed", extent).await;
+        make_rule(&cluster, "other", extent).await;
+        // Filing 1 is corrected twice, the vectors of 2 lag, and those of 3 are ahead of its correction.
+        cluster.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "sealed"), in_docket(5, 2, "open")]).await;
+        cluster.load_into(&["keyword"], &[in_docket(2, 2, "sealed")]).await;
+        cluster.load_into(&["keyword"], &[in_docket(2, 3, "open")]).await;
+        cluster.load_into(&["dense"], &[in_docket(3, 2, "open")]).await;
+        release(&cluster, &[0, 1, 2, 5]).await;
+        cluster.load(&[in_docket(1, 3, "sealed")]).await;
+        release(&cluster, &[1]).await;
+
+        desk.run(&cluster, "seals withheld").await.unwrap();
+        let seal = format!("seals settle --rule {rule} --sealed");
+        assert_says(&desk.run(&cluster, &seal).await.unwrap(), &["Settled 5 filings as sealed"]);
+        assert_eq!(deleted(&cluster, 0..6).await, json!([1, 2, 2, 1, 1, null]), "{extent}");
+        cluster.load(&[in_docket(2, 3, "open")]).await;
+        assert_eq!(shown(&cluster).await, names([0, 1, 2, 5]));
+
+        settle(&cluster, &[5], "--sealed").await.unwrap();
+        assert_eq!((deleted(&cluster, 5..6).await, shown(&cluster).await), (json!([1]), names([0, 1, 2, 5])));
+    }
+}
+
+#[tokio::test]
+async fn sealing_a_rule_seals_the_drafts_below_a_revision_that_it_does_not_reach() {
+    let (cluster, desk) = start().await;
+    cluster.load(&Vec::from_iter((0..600).map(|rank| in_docket(rank, 1, "sealed")))).await;
+    let rule = make_rule(&cluster, "sealed", "--through 2").await;
+    make_rule(&cluster, "sealed", "--through 1").await;
+    cluster.load(&Vec::from_iter((0..600).map(|rank| in_docket(rank, 4, "sealed")))).await;
+    let before = shown(&cluster).await;
+    for count in [600, 0] {
+        let sealed = desk.json(&cluster, &format!("seals settle --rule {rule} --sealed")).await;
+        assert_eq!(sealed["settled"].as_array().unwrap().len(), count);
+    }
+    assert_eq!((deleted(&cluster, 598..600).await, shown(&cluster).await), (json!([2, 2]), before));
+    assert_says(
+        &desk.run(&cluster, "seals settle --rule x --sealed").await.unwrap_err(),
+        &["no rule has that id"],
+    );
+    assert_eq!(cluster.get("/v1/doubts?rule=x").await.unwrap_err().status, 400);
+}
+
+/// Exports one cluster's seals, and imports them into another.
+async fn carry_seals(from: &Cluster, to: &Cluster) -> String {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let file = folder.path().join("seals.jsonl");
+    desk.run(from, &format!("seals export {}", file.display())).await.unwrap();
+    desk.run(to, &format!("seals import {}", file.display())).await.unwrap()
+}
+
+#[tokio::test]
+async fn another_cluster_can_seal_the_drafts_of_a_rule_that_it_has_imported() {
+    let ((old, desk), (new, _)) = tokio::join!(start(), start());
+    old.load(&[in_docket(0, 1, "sealed")]).await;
+    let rule = make_rule(&old, "sealed", "--forever").await;
+    old.load(&[in_docket(0, 2, "sealed")]).await;
+    release(&old, &[0]).await;
+    carry_seals(&old, &new).await;
+    new.load(&[in_docket(0, 2, "sealed")]).await;
+    desk.run(&new, &format!("seals settle --rule {rule} --sealed")).await.unwrap();
+    assert_eq!((deleted(&new, 0..1).await, shown(&new).await), (json!([1]), names([0])));
+}
+
+/// The clusters share no clock, so the rule here may be a later order to withhold what was released there.
+#[tokio::test]
+async fn an_imported_release_does_not_overrule_a_rule_that_this_cluster_has_made_itself() {
+    let ((old, _), (new, _)) = tokio::join!(start(), start());
+    old.load(&[in_docket(0, 1, "sealed")]).await;
+    make_rule(&old, "sealed", "--forever").await;
+    release(&old, &[0]).await;
+    new.load(&[in_docket(0, 1, "sealed")]).await;
+    make_rule(&new, "sealed", "--forever").await;
+    assert_says(&carry_seals(&old, &new).await, &["Withheld until an admin decides: 1 filing"]);
+    release(&new, &[0]).await;
+    carry_seals(&old, &new).await;
+    assert_eq!(shown(&new).await, names([0]));
 }
 
 #[tokio::test]

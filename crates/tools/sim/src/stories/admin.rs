@@ -13,7 +13,7 @@ use crate::Client;
 
 /// One page has all of a run's filings.
 pub async fn withheld(client: &Client, id: Option<&str>) -> Result<Vec<DoubtedFiling>, Failure> {
-    let query = DoubtQuery { id: id.map(Into::into), cursor: None };
+    let query = DoubtQuery { id: id.map(Into::into), ..DoubtQuery::default() };
     Ok(client.call(|gateway| async move { gateway.doubts(query).await }).await?.filings)
 }
 

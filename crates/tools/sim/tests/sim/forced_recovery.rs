@@ -219,7 +219,7 @@ async fn a_rule_whose_lifting_was_lost_destroys_nothing_and_one_that_was_kept_wi
     assert_eq!(count_held(&client, 101..103, session).await, 0);
     lift(lifted).await;
     let release = client.call(|gateway| async move {
-        let query = tidemark_api::DoubtQuery { id: Some(filings::id(101)), cursor: None };
+        let query = tidemark_api::DoubtQuery { id: Some(filings::id(101)), ..Default::default() };
         let looks = vec![gateway.doubts(query).await?.filings.remove(0).look];
         gateway
             .settle(tidemark_api::SettleRequest {

@@ -752,7 +752,7 @@ async fn fill_and_seal_by_filter(vectors: &[Index]) {
             }
         }
         loop {
-            let page = gateway.doubts(DoubtQuery { id: None, cursor }).await?;
+            let page = gateway.doubts(DoubtQuery { cursor, ..DoubtQuery::default() }).await?;
             for filings in page.filings.chunks(SettleRequest::MAX_LOOKS) {
                 let looks = filings.iter().map(|it| it.look.clone()).collect();
                 gateway.settle(SettleRequest { finding: Finding::Sealed, whole: false, looks }).await?;

@@ -130,7 +130,7 @@ impl Story {
 
     async fn settle_as_public(&self, id: &str) {
         assert_eq!(self.text_of(id).await, None);
-        let query = DoubtQuery { id: Some(id.into()), cursor: None };
+        let query = DoubtQuery { id: Some(id.into()), ..DoubtQuery::default() };
         let settle = self.client.call(|gateway| async move {
             let looks = vec![gateway.doubts(query).await?.filings.remove(0).look];
             gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await

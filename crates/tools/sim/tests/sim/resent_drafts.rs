@@ -37,7 +37,7 @@ async fn is_shown(client: &Client, id: &str) -> bool {
 
 /// Returns whether it was taken.
 async fn release(client: &Client, id: &str) -> bool {
-    let query = DoubtQuery { id: Some(id.into()), cursor: None };
+    let query = DoubtQuery { id: Some(id.into()), ..DoubtQuery::default() };
     let settle = client.call(|gateway| async move {
         let looks = vec![gateway.doubts(query).await?.filings.remove(0).look];
         gateway.settle(SettleRequest { finding: Finding::Public, whole: false, looks }).await
