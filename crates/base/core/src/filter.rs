@@ -145,7 +145,15 @@ impl Condition {
             None => range.is_plain_text() && text.trim() != text,
         };
         let texts = range.texts.iter().flat_map(|(low, high)| [low, high]);
-        if ends().filter_map(Scalar::text).any(spelling::has_other_time) {
+        let looks_readable = |text| {
+            likeness::as_seen(text)
+                .is_some_and(|it| spelling::days(&it).is_some() || spelling::is_numeral(&it))
+        };
+        if ends().filter_map(Scalar::text).any(looks_readable) {
+            Err(
+                "a bound only looks like a date or a number, since it has invisible or unusual characters; type it anew",
+            )
+        } else if ends().filter_map(Scalar::text).any(spelling::has_other_time) {
             Err("a time's zone is given by name alone; give its offset, as in 2010-01-31T09:30:00-05:00")
         } else if ends().any(is_date) && range.dates.is_none() {
             // Such as from a date to `now`, which has no date in it.
@@ -249,6 +257,11 @@ impl Scalar {
         self.text().is_some_and(|text| text.len() == DAY_BYTES && spelling::day(text).is_some())
     }
 
+    /// The ISO day or time that it only [looks like](likeness::as_seen).
+    pub fn date_as_seen(&self) -> Option<String> {
+        self.text().and_then(likeness::as_seen).filter(|seen| spelling::day(seen).is_some())
+    }
+
     /// Whether it has digits, and so may be a date, but is no ISO one. No list of dates' spellings is ever whole.
     pub fn may_be_any_date(&self) -> bool {
         self.spelled().contains(char::is_numeric) && Period::of(self).is_none()
@@ -338,8 +351,21 @@ impl Between {
         self.texts.is_some() && self.numbers.is_none() && self.dates.is_none()
     }
 
-    /// Whether it contains the value, or would by some reading of a date or number that has no clear one, or as it is seen.
+    /// The range with its ends [as they are seen](likeness::as_seen), unless they are that already.
+    pub fn as_seen(&self) -> Option<Self> {
+        let (low, high) = self.texts.as_ref()?;
+        [low, high].into_iter().filter_map(end).find_map(|it| likeness::as_seen(it))?;
+        let seen = |text: &String| Scalar::Text(likeness::as_seen(text).unwrap_or_else(|| text.clone()));
+        Some(Self::new(&low.as_ref().map(seen), &high.as_ref().map(seen)))
+    }
+
+    /// Whether it contains the value, or would by some reading of a date or number that has no clear one, or as either is seen.
     pub fn may_contain(&self, value: &Scalar) -> bool {
+        self.may_contain_as_written(value)
+            || self.as_seen().is_some_and(|it| it.may_contain_as_written(value))
+    }
+
+    fn may_contain_as_written(&self, value: &Scalar) -> bool {
         if value.text().and_then(likeness::as_seen).is_some_and(|seen| self.contains(&Scalar::Text(seen))) {
             return true;
         }

@@ -35,6 +35,7 @@ impl Field {
         self.spelled(&match reading {
             Reading::Text(plain) => format!(" text {plain}"),
             Reading::Typed(spelled) => format!(" typed {spelled}"),
+            Reading::Date(date) => format!(" date {date}"),
             Reading::AnyDate => " date".into(),
         })
     }

@@ -8,7 +8,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::{
     Between, Condition, Filter, Scalar,
-    spelling::{self, is_digits, is_numeral},
+    spelling::{self, DAY_BYTES, is_digits, is_numeral},
 };
 
 const DASHES: &str = "‐‑‒–—―−⁃˗֊⸺⸻﹘﹣─";
@@ -49,6 +49,8 @@ pub(crate) enum Reading {
     Text(String),
     /// The spelling of a number or boolean.
     Typed(String),
+    /// A stored ISO day or time, and a rule's value that only looks like it.
+    Date(String),
     /// A rule's day, and whatever may be a date that can't be read.
     AnyDate,
 }
@@ -57,13 +59,19 @@ impl Reading {
     pub fn of_wanted(wanted: &Scalar) -> impl Iterator<Item = Self> {
         let plain = plain(&wanted.spelled()).into_owned();
         let typed = typed(&plain).map(|it| Self::Typed(it.spelled()));
-        [Some(Self::Text(plain)), typed, wanted.is_day().then_some(Self::AnyDate)].into_iter().flatten()
+        let date = wanted.date_as_seen();
+        let is_day = wanted.is_day() || date.as_ref().is_some_and(|it| it.len() == DAY_BYTES);
+        [Some(Self::Text(plain)), typed, date.map(Self::Date), is_day.then_some(Self::AnyDate)]
+            .into_iter()
+            .flatten()
     }
 
     pub fn of_stored(stored: &Scalar) -> Vec<Self> {
         let own = stored.spelled();
         let mut readings = match stored {
-            Scalar::Text(_) if spelling::day(&own).is_some() => Vec::new(),
+            Scalar::Text(_) if spelling::day(&own).is_some() => {
+                vec![Self::Date(own[..DAY_BYTES].into()), Self::Date(own)]
+            }
             Scalar::Text(_) => plain_parts(&own).map(|part| Self::Text(part.into_owned())).collect(),
             _ => vec![Self::Typed(own)],
         };

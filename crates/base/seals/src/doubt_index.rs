@@ -16,6 +16,8 @@ struct OfField {
     with_dates: Vec<usize>,
     with_numbers: Vec<usize>,
     with_ranges: Vec<usize>,
+    /// Those with a date or a bound that is not written as it is seen. They are few, and any value is tried against them.
+    with_disguises: Vec<usize>,
 }
 
 impl DoubtIndex {
@@ -59,10 +61,13 @@ impl OfField {
                     }
                 }
                 self.with_dates.extend(values.iter().any(Scalar::is_day).then_some(number));
+                self.with_disguises.extend(values.iter().find_map(Scalar::date_as_seen).map(|_| number));
             }
             Condition::Range(low, high) => {
                 self.with_ranges.push(number);
-                match Between::new(low, high) {
+                let range = Between::new(low, high);
+                self.with_disguises.extend(range.as_seen().map(|_| number));
+                match range {
                     Between { numbers: Some(_), .. } => self.with_numbers.push(number),
                     Between { dates: Some(_), .. } => self.with_dates.push(number),
                     _ => {}
@@ -78,6 +83,7 @@ impl OfField {
         found.extend(
             alike.flatten().filter(|(wanted, _)| **wanted != spelled).flat_map(|(_, filters)| filters),
         );
+        found.extend(&self.with_disguises);
         if likeness::as_seen(&spelled).is_some() {
             found.extend(&self.with_ranges);
         }
@@ -103,7 +109,7 @@ mod tests {
     fn the_index_finds_every_doubt_and_nothing_for_a_plain_value() {
         let values = r#"["24-cv-7", "24-CV-7", "24–cv–7", "24-cv-7, 24-cv-8", 2019, "2019", "2,019", "2019.0", 1.5, "1.50",
             "007", 7, true, "TRUE", "2019-12", "2019-12-31", "2019-12-15", "2019-12-31T10:15:00Z", "2019-12-31 3:15 PM",
-            "4/2/1950", 20190402, "Lynch", "lynch; Stahl", "", "1250 USD", "\u200bSelya", "２０１９", "Sel\u00adya", ["x", "24-Cv-7"]]"#;
+            "\u200e2019-12-31", "4/2/1950", 20190402, "Lynch", "lynch; Stahl", "", "1250 USD", "\u200bSelya", "２０１９", "Sel\u00adya", ["x", "24-Cv-7"]]"#;
         let values: Vec<Value> = serde_json::from_str(values).unwrap();
         let ends = values.iter().flat_map(Scalar::all_of);
         let bounds = ends.flat_map(|end| [Bound::Included(end.clone()), Bound::Excluded(end)]);
@@ -127,7 +133,9 @@ mod tests {
         }
         assert!(doubts > 1000, "{doubts}");
         for plain in [json!("2019-12-31"), json!("Lynch")] {
-            assert_eq!(index.candidates(&fields(&plain)), [0usize; 0]);
+            let mut candidates = index.candidates(&fields(&plain));
+            candidates.retain(|it| !index.0["f"].with_disguises.contains(it));
+            assert_eq!(candidates, [0usize; 0]);
         }
     }
 }

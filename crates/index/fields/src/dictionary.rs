@@ -209,7 +209,13 @@ impl Search<'_> {
                 self.terms(inner);
                 match &**inner {
                     SoughtTerms::AnyOf(values) => self.doubtful_values(values),
-                    SoughtTerms::Range(range) => self.doubtful_range(range),
+                    SoughtTerms::Range(range) => {
+                        self.doubtful_range(range);
+                        if let Some(seen) = range.between.as_seen().map(SoughtRange::new) {
+                            self.range(&seen);
+                            self.doubtful_range(&seen);
+                        }
+                    }
                     SoughtTerms::Words(_) | SoughtTerms::Every | SoughtTerms::OrInDoubt(_) => {}
                 }
             }
@@ -230,7 +236,9 @@ impl Search<'_> {
             let own = own.spelled();
             likeness::plain_parts(&own).any(|part| sought.contains(&*part))
         });
-        if values.iter().any(|value| value.is_day) {
+        let dates = Vec::from_iter(values.iter().filter_map(|it| it.value.date_as_seen()).map(Scalar::Text));
+        self.terms(&SoughtTerms::AnyOf(dates.iter().map(SoughtValue::new).collect()));
+        if values.iter().any(|value| value.is_day) || dates.iter().any(Scalar::is_day) {
             self.test(self.numbers().chain(Self::other_texts(self.shapes)), Scalar::may_be_any_date);
         }
     }

@@ -217,6 +217,25 @@ fn a_value_that_only_looks_the_same_is_in_doubt_both_ways() {
 }
 
 #[test]
+fn a_date_is_read_as_it_is_seen_in_a_rule_and_in_a_filing() {
+    let stored = ["2019-04-02", "2019-04-02T10:15:00Z", "4/2/2019", "2019-04-01", "2020-01-01"];
+    let stored = stored.map(|it| json!(it).to_string());
+    let stored = &stored.each_ref().map(String::as_str);
+    for date in
+        ["\u{200e}2019-04-02", "2019-04-02\u{200b}", "2019-\u{ad}04-02", "2019–04–02", "２０１９-04-02"]
+    {
+        assert_eq!(verdicts(is(json!(date)), stored), "???--", "{date:?}");
+        assert_eq!(verdicts(range(json!(date), json!("2019-12-31")), stored), "???--", "{date:?}");
+        assert!(range(json!(date), Value::Null).check_new().is_err(), "{date:?}");
+        for condition in [is(json!("2019-04-02")), range(json!("2019-04"), json!("2019-05"))] {
+            assert_eq!(verdicts(condition, &[&json!(date).to_string()]), "?", "{date:?}");
+        }
+    }
+    assert_eq!(verdicts(is(json!("2019-04-02T10:15:00Z\u{200b}")), stored), "-?---");
+    assert_eq!(verdicts(range(json!("\u{200b}10"), json!("\u{200b}20")), &["15", r#""15""#, "25"]), "??-");
+}
+
+#[test]
 fn a_list_that_was_stored_as_one_text_is_in_doubt_for_each_item() {
     for (list, item, other) in [
         ("['24-1138', '24-1139']", "24-1139", "24-113"),

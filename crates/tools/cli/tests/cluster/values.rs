@@ -64,6 +64,19 @@ async fn a_seal_withholds_the_filings_that_it_could_not_judge() {
 }
 
 #[tokio::test]
+async fn a_rule_reads_a_date_that_was_pasted_with_invisible_characters() {
+    let cluster = Cluster::start().await;
+    let filing = |(rank, date)| Filing { fields: json!({"filed": date}), ..Filing::ranked(rank) };
+    let dates = ["2019-04-02", "2019-04-02T10:15:00Z", "2019-04-03"];
+    cluster.load(&Vec::from_iter((0..).zip(dates).map(filing))).await;
+    seal(&cluster, &["--forever", "--where", "filed=\u{200e}2019-04-02"]).await.unwrap();
+    cluster.load(&Vec::from_iter((3..).zip(dates).map(filing))).await;
+    assert_eq!(shown(&cluster).await, names([2, 5]));
+    let refusal = seal(&cluster, &["--forever", "--where", "filed>=\u{200e}2019-04-03"]).await.unwrap_err();
+    assert!(refusal.contains("invisible"), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_range_from_a_date_to_other_text_is_refused() {
     let cluster = Cluster::start().await;
     let session =
