@@ -70,7 +70,9 @@ The rules were tuned on these, and none was held out.
 The six have text about 76 pixels left of the page, where Word has a margin and a browser has none. The page that eight texts refused sets its footnotes' numbers with `margin-bottom:-9pt`.
 So two limits stay, since ending them refuses ordinary pages: a short word that hangs up to 50 pixels off the page, and an overlap whose two sides are far apart in the source, as in a table's rows.
 
-- A list's numbers are now stored, which changed 102 of those texts. Numbers from `counter()` are not, since they need the whole cascade. No page here has one, but Google Docs' saved pages number their lists so, and refusing it would refuse those.
+- A list's numbers are now stored, which changed 102 of those texts.
+- Numbers from `counter()` were first left out, on the guess that they need the whole cascade. They don't: Google Docs gives each list one rule, so it is enough to count where rules agree and refuse where they don't. No page here has one, and the test's page is written after Google's form.
+- What followed a `<!--` with no end was stored, as a remark. It is now refused.
 - Of two rules' fonts the later had counted, which turned English into Greek. If they disagree about a font of signs, the page is now refused. That refused no page here.
 - A bare `<script>` with no end was taken for a remark in angle brackets. It is now refused, as is any other element that hides its text.
 - The two inputs that had left the tests are back. A page that declares XHTML, and nests well, is checked in both readings, which doubles the work on its styles.

@@ -36,6 +36,8 @@ enum Fault {
     },
     /// The numbers of a list are not known.
     Numbering,
+    /// The numbers that CSS makes with `counter()` are not known.
+    Counting,
     /// Rules give this text both a font of signs and another.
     DisputedFont(String),
     /// A style sheet in another file may hide any text.
@@ -97,6 +99,10 @@ pub fn converted(column: &str, written: &str, input: &Input) -> Result<Option<St
         Fault::Numbering => format!(
             "`{column}` has a list whose `list-style` import does not know, or whose rules disagree about it; give the \
              list one such as `decimal`, or give --keep-hidden to make all its text public without those numbers"
+        ),
+        Fault::Counting => format!(
+            "`{column}` has numbers from CSS's `counter()` that import can't tell; write them into the text, or give \
+             --keep-hidden to make all its text public without those numbers"
         ),
         Fault::DisputedFont(text) => format!(
             "`{column}` has {}, to which rules give both a font of signs, such as Symbol, and another; leave it one font",

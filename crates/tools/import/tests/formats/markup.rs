@@ -74,7 +74,7 @@ fn words_in_angle_brackets_are_never_lost() {
         "Write to <clerk@example.org> or <https://example.org/>",
         "<name withheld> said",
         "if a<b and c>d",
-        "x <y, <!-- so",
+        "x <y, <!- so",
         "AT&T; R&D &notice;",
     ] {
         assert_converted(&[(text, text), (&format!("<p>{text}</p>").replace("&not", "&amp;not"), text)]);
@@ -726,6 +726,15 @@ fn what_follows_an_unclosed_script_is_refused() {
 }
 
 #[test]
+fn what_follows_an_unclosed_comment_is_refused() {
+    let pages = ["<p>A minor <!-- Jane</p>", "<p><!-- one --><script>a</script>A minor<!--<b>Jane</b>"];
+    assert_hidden(&pages);
+    assert_refused("f.html", pages[0], "", "an unclosed \"<!--\"");
+    assert_shown(&["<style><!-- p{}</style><p>Shown", "<p title='<!--'>Shown"]);
+    assert_converted(&[("Plain <!-- text", "Plain <!-- text")]);
+}
+
+#[test]
 fn a_page_that_declares_xhtml_must_also_show_its_text_as_that() {
     let page = |body| format!("<?xml version='1.0'?><html xmlns='http://www.w3.org/1999/xhtml'><body>{body}");
     for body in [
@@ -751,6 +760,56 @@ fn a_lists_items_keep_their_numbers() {
     ]);
     for sheet in ["ol{list-style:hebrew}", ".a{list-style:upper-roman} ol{list-style:decimal}"] {
         assert_refused("f.html", format!("<style>{sheet}</style><ol class=a><li>x"), "", "`list-style`");
+    }
+}
+
+#[test]
+fn a_page_of_google_docs_keeps_its_lists_numbers() {
+    let page = r#"<html><head><style>ol.lst-kix_aB-0{list-style-type:none}ol.lst-kix_aB-1{list-style-type:none}
+        .lst-kix_aB-0>li{counter-increment:lst-ctn-kix_aB-0}.lst-kix_aB-1>li{counter-increment:lst-ctn-kix_aB-1}
+        ol.lst-kix_aB-0.start{counter-reset:lst-ctn-kix_aB-0 3}ol.lst-kix_aB-1.start{counter-reset:lst-ctn-kix_aB-1 0}
+        .lst-kix_aB-0>li:before{content:"Article " counter(lst-ctn-kix_aB-0,upper-roman) ". "}
+        .lst-kix_aB-1>li:before{content:"" counter(lst-ctn-kix_aB-0,decimal-leading-zero) "(" counter(lst-ctn-kix_aB-1,lower-latin) ") "}
+        li.li-bullet-0:before{margin-left:-18pt;white-space:nowrap;display:inline-block;min-width:18pt}
+        ol{margin:0;padding:0}.c0{margin-left:36pt;padding-left:0pt}</style></head><body>
+        <ol class="lst-kix_aB-0 start" start="4"><li class="c0 li-bullet-0"><span>Fees</span></li></ol>
+        <ol class="lst-kix_aB-1 start" start="1"><li class="c0 li-bullet-0">Due</li><li class="c0">Late</li></ol><p>So.</p>
+        <ol class="lst-kix_aB-0" start="5"><li class="c0 li-bullet-0">Costs</li></ol>
+        <ol class="lst-kix_aB-1 start" start="1"><li class="c0">Shared</li></ol></body></html>"#;
+    let text = "Article IV. Fees\n\n04(a) Due\n\n04(b) Late\n\nSo.\n\nArticle V. Costs\n\n05(a) Shared";
+    assert_converted(&[(page, text)]);
+}
+
+#[test]
+fn counters_are_kept_as_a_browser_counts_them_or_refused() {
+    assert_converted(&[
+        (
+            "<style>ol{list-style:none;counter-reset:n} li::before{counter-increment:n;content:counters(n,'.')}</style>\
+             <ol><li>a<ol><li>b<li>c</ol><li>d</ol><ol><li>e</ol>",
+            "1 a\n\n1.1 b\n\n1.2 c\n\n2 d\n\n1 e",
+        ),
+        (
+            "<style>p{counter-increment:n 2} p:before{content:'¶' counter(n)}</style><p>a<p style='counter-set:n 7'></p><p>b",
+            "¶2 a\n\n¶7\n\n¶9 b",
+        ),
+        ("<style>p{counter-increment:a} .x{counter-increment:b}</style><p class=x>a", "a"),
+    ]);
+    for sheet in [
+        "li:before{content:counter(n,hebrew)}",
+        "li:before{content:counter(n) attr(title)}",
+        "li:before{content:counter(list-item)}",
+        "li:after{content:counter(n)}",
+        "li::marker{content:counter(n)}",
+        "li:before{content:counter(n)} .a:before{content:counter(n,upper-roman)}",
+        "li:before{content:counter(n)} .a{counter-increment:n 2}",
+        "li:before{content:counter(n)} li:after{content:'';counter-increment:n}",
+        "li:before{content:counter(n)} b{display:none;counter-increment:n}",
+        "li:before{content:counter(n);display:none}",
+        "li:before{content:counter(n)} ul,.a{counter-reset:n}",
+        "@media (min-width:9in){li:before{content:counter(n)}}",
+    ] {
+        let page = format!("<style>li{{counter-increment:n}}{sheet}</style><ul><li class=a><b></b>x<li>y");
+        assert_refused("f.html", page, "", "`counter()`");
     }
 }
 

@@ -65,10 +65,10 @@ pub fn plain_text(html: &str, keeps_hidden: bool) -> Result<String, Fault> {
                 {
                     layout.end_numerator();
                 }
-                if ["li", "ol", "ul"].contains(&&**name) {
+                let look = styled.get_mut(&**name).and_then(Vec::pop).unwrap_or_default();
+                if look.has_label || ["li", "ol", "ul"].contains(&&**name) {
                     layout.write_labels();
                 }
-                let look = styled.get_mut(&**name).and_then(Vec::pop).unwrap_or_default();
                 layout.close(name, look.role_of(name));
                 if look.has_gap_after && Role::of(name) == Some(Role::Inline) {
                     layout.writer.widen(Gap::Space);
@@ -198,7 +198,7 @@ struct Layout {
     seam: Seam,
     /// Where in the text the last unknown element began that may be a paragraph.
     block_start: usize,
-    /// The numbers of the items that have begun. They wait for a word, to share its paragraph.
+    /// The numbers of the elements that have begun. They wait for a word, to share its paragraph.
     labels: Vec<String>,
 }
 
@@ -304,6 +304,7 @@ impl Layout {
 
     fn write_labels(&mut self) {
         for label in self.labels.drain(..) {
+            self.writer.widen(Gap::Space);
             label.chars().for_each(|it| self.writer.push(it));
             self.writer.widen(Gap::Space);
         }

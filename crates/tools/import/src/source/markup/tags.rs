@@ -108,16 +108,22 @@ impl<'a> Tags<'a> {
         self.is_tag(&rest[..length]).then(|| &self.text[at..at + length + 2])
     }
 
-    /// What may be the start of a script or the like that never ends, and all that a browser would then hide.
+    /// What may be the start of a script, a comment or the like that never ends, and all that a browser would then hide.
     pub fn unclosed_hider(&self) -> Option<(&'a str, &'a str)> {
-        let mut tag_end = 0;
+        let (mut tag_end, mut is_in_script) = (0, false);
         self.text.match_indices('<').find_map(|(at, _)| {
             if at < tag_end {
                 return None;
             } else if let Some(tag) = self.at(at) {
                 let comment = (tag == "<!--").then(|| self.text[at..].find("-->")).flatten();
                 tag_end = at + comment.unwrap_or(tag.len());
+                let name = tag.split(|it: char| !it.is_alphanumeric()).find(|it| !it.is_empty());
+                if name.is_some_and(|it| Role::of(&it.to_ascii_lowercase()) == Some(Role::Hidden)) {
+                    is_in_script = !tag.starts_with("</") && !tag.ends_with("/>");
+                }
                 return None;
+            } else if self.text[at..].starts_with("<!--") && !is_in_script {
+                return Some(self.text[at..].split_at("<!--".len()));
             }
             let end = at + 1 + length_of_tag(&self.text.as_bytes()[at + 1..])?;
             let inside = &self.text[at + 1..end];

@@ -178,10 +178,12 @@ pub struct Target {
     pub is_sure: bool,
     /// It styles a box beside the element's text, as `::after` does.
     pub is_beside_text: bool,
+    /// That box is `::before`.
+    pub is_before: bool,
 }
 
 impl Target {
-    const ANY: Self = Self { selector: None, is_sure: false, is_beside_text: false };
+    const ANY: Self = Self { selector: None, is_sure: false, is_beside_text: false, is_before: false };
 
     /// Those of a list of selectors, less the ones for passing states.
     fn all(list: &str, is_sure: bool) -> Vec<Self> {
@@ -211,6 +213,7 @@ impl Target {
                 name if colons == "::" || ["after", "before"].contains(&name) => target.is_beside_text = true,
                 _ => continue,
             }
+            target.is_before |= name == "before";
             selector = selector.replacen(&format!("{colons}{name}"), ":is(*)", 1);
         }
         // Selectors are read in lower case, and the attribute `style` is not.

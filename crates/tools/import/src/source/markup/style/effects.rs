@@ -1,6 +1,9 @@
 //! The styles that import knows. Any other property or value may hide text, and is refused.
 
+use std::rc::Rc;
+
 use super::{
+    counters::{self, Change, Changed, Piece},
     css::{Declaration, Part},
     fonts::Font,
     numbers::Numerals,
@@ -81,6 +84,9 @@ pub enum Effect {
     Numerals(Option<Numerals>),
     /// It is no item of a list, and so has no number.
     Unlisted,
+    Counts(Change, Changed),
+    /// What a box beside the text shows.
+    Content(Rc<[Piece]>),
     Margin(Side, f32),
     LeftPadding(f32),
     Indent(f32),
@@ -110,12 +116,13 @@ pub enum Effect {
     Strikes,
 }
 
-pub fn effects(Declaration { property, value, .. }: &Declaration) -> Vec<Effect> {
+pub fn effects(Declaration { property, value, written, .. }: &Declaration) -> Vec<Effect> {
     let mut effects = known(property, value).unwrap_or_else(|| vec![Effect::Unknown]);
     effects.extend(
         (property == "display" && !value.contains(&Part::Word("list-item".into())))
             .then_some(Effect::Unlisted),
     );
+    effects.extend(counters::effect(property, written));
     effects
 }
 

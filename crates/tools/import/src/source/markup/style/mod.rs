@@ -4,6 +4,7 @@
 //! reaches its text is known to be harmless. For example, `text-align` always is, a colour is if it stands out from its
 //! background, and `mask` never is, because import does not know it.
 
+mod counters;
 mod css;
 mod effects;
 mod fonts;
@@ -19,9 +20,10 @@ use std::{collections::HashMap, mem, rc::Rc};
 use scraper::ElementRef;
 
 use self::{
+    counters::{Counters, Place},
     css::{Declaration, Sheets, Target},
     effects::{Display, Effect, Side, WORD_GAP_PIXELS},
-    numbers::{Counters, Numerals},
+    numbers::{Items, Numerals},
     office::OfficeStyles,
     overlaps::{Loose, Overlaps},
     setting::{Rank, Setting, Shape, Style},
@@ -47,7 +49,8 @@ pub struct Look {
     pub has_gap_before: bool,
     pub has_gap_after: bool,
     display: Display,
-    is_item: bool,
+    /// A number stands before it.
+    pub has_label: bool,
 }
 
 impl Look {
@@ -67,9 +70,11 @@ pub struct Looks {
     pub of_events: Vec<Look>,
     /// The first reason to think that a reader did not see all the text.
     pub doubt: Option<Fault>,
-    /// The numbers of lists' items, such as `iv.`, by their events.
+    /// The numbers before elements, such as `iv.`, by their events.
     pub labels: HashMap<usize, String>,
     overlaps: Overlaps,
+    items: Items,
+    counters: Counters,
 }
 
 impl Looks {
@@ -106,7 +111,7 @@ impl Looks {
     }
 
     fn follow(&mut self, root: ElementRef, rules: &[(Vec<Target>, Vec<Style>)], events: &[Event]) {
-        let (office, mut counters) = (OfficeStyles::of(root), Counters::default());
+        let office = OfficeStyles::of(root);
         let mut waiting = vec![(*root, Rc::new(Setting::default()), Display::Usual)];
         while let Some((node, mut setting, mut display)) = waiting.pop() {
             if let Some(element) = ElementRef::wrap(node) {
@@ -114,14 +119,6 @@ impl Looks {
                 let is_box = display == Display::Boxes && look.display < Display::Box;
                 if let Some(slot) = tree::event_of(element).and_then(|it| self.of_events.get_mut(it)) {
                     *slot = Look { display: if is_box { Display::Box } else { look.display }, ..look };
-                }
-                if let Some(event) = tree::event_of(element).filter(|_| look.is_item)
-                    && let Some(number) = counters.count(element)
-                {
-                    self.labels.extend(own.numerals.label(number).map(|it| (event, it)));
-                    if own.numerals == Numerals::Unknown {
-                        self.note(Fault::Numbering);
-                    }
                 }
                 (setting, display) = (Rc::new(own), look.display);
             }
@@ -151,12 +148,16 @@ impl Looks {
     ) -> (Setting, Look) {
         let name = element.value().name();
         let mut own = styles(&css::declarations(&(office.css(element) + &hints::hints(element))), Rank::Hint);
-        let mut beside = Vec::new();
+        let (mut before, mut beside) = (Vec::new(), Vec::new());
         for (target, styles) in
             rules.iter().flat_map(|(targets, styles)| targets.iter().map(move |it| (it, styles)))
         {
             if target.selector.as_ref().is_none_or(|it| it.matches(&element)) {
-                let styled = if target.is_beside_text { &mut beside } else { &mut own };
+                let styled = match target {
+                    Target { is_before: true, .. } => &mut before,
+                    Target { is_beside_text: true, .. } => &mut beside,
+                    _ => &mut own,
+                };
                 styled.extend(styles.iter().map(|it| Style { is_sure: target.is_sure, ..it.clone() }));
             }
         }
@@ -205,6 +206,16 @@ impl Looks {
         {
             self.note(Fault::Hidden { text: format!("<{name}>"), cause });
         }
+        let is_item = name == "li" && !sure().any(|it| *it == Effect::Unlisted);
+        let marker = is_item.then(|| self.marker(element, setting.numerals)).flatten();
+        let counted = self.counted(element, &setting, [&own, &before, &beside]).unwrap_or_else(|| {
+            self.note(Fault::Counting);
+            String::new()
+        });
+        let label = [marker.unwrap_or_default(), counted].join(" ");
+        let has_label = !label.trim().is_empty();
+        self.labels.extend(tree::event_of(element).filter(|_| has_label).map(|it| (it, label.trim().into())));
+        beside.append(&mut before);
         let has = |styles: &[Style], effect| styles.iter().any(|it| it.effect == effect);
         if (setting.may_cover() && (has(&own, Effect::Opaque) || hints::is_opaque(name)))
             || (has(&beside, Effect::Opaque) && setting.styled(&beside, Shape::Inline, false).may_cover())
@@ -226,7 +237,6 @@ impl Looks {
         if has_ground && setting.is_dark() {
             self.overlaps.dark(name);
         }
-        let is_item = name == "li" && !sure().any(|it| *it == Effect::Unlisted);
         let (raises, strikes) = (has(&own, Effect::Raises), has(&own, Effect::Strikes));
         let display = display.unwrap_or_default();
         let has_gap = |side| display != Display::Floated && sure().any(|it| *it == Effect::Gap(side));
@@ -238,8 +248,45 @@ impl Looks {
         let (has_gap_before, has_gap_after) = (has_gap(Side::Left), has_gap(Side::Right) || is_tab);
         (
             setting,
-            Look { raises, strikes, font: Font::Usual, has_gap_before, has_gap_after, display, is_item },
+            Look { raises, strikes, font: Font::Usual, has_gap_before, has_gap_after, display, has_label },
         )
+    }
+
+    /// The number that a list gives its item.
+    fn marker(&mut self, item: ElementRef, numerals: Numerals) -> Option<String> {
+        let number = self.items.count(item)?;
+        if numerals == Numerals::Unknown {
+            self.note(Fault::Numbering);
+        }
+        Some(numerals.written(number)? + ".")
+    }
+
+    /// The numbers that CSS puts before an element, if they can be told. The styles are its own, those of its
+    /// `::before`, and those of the other boxes beside its text.
+    fn counted(&mut self, element: ElementRef, setting: &Setting, styles: [&[Style]; 3]) -> Option<String> {
+        let [own, before, beside] = styles;
+        let parent = element.parent().and_then(ElementRef::wrap).unwrap_or(element);
+        // A box that is not drawn counts nothing.
+        let is_hidden = |setting: &Setting| setting.doubt("").is_some();
+        if own.iter().any(|it| matches!(it.effect, Effect::Counts(..))) && is_hidden(setting) {
+            self.counters.doubt(own);
+        }
+        self.counters.apply(own, Place(parent, Some(element.id())));
+        self.counters.doubt(beside);
+        let mut label = Some(String::new());
+        if !before.is_empty() {
+            let content = counters::content(before)
+                .filter(|_| !is_hidden(&setting.styled(before, Shape::Inline, false)));
+            match &content {
+                Some(content) if content.is_empty() => {}
+                Some(_) => self.counters.apply(before, Place(element, None)),
+                None => self.counters.doubt(before),
+            }
+            if counters::shows_counter(before) {
+                label = content.and_then(|it| self.counters.label(&it, element));
+            }
+        }
+        label.filter(|_| !counters::shows_counter(beside) && !counters::shows_counter(own))
     }
 }
 
@@ -295,11 +342,11 @@ fn styles(declarations: &[Declaration], rank: Rank) -> Vec<Style> {
         let effects = effects::effects(declaration).into_iter();
         effects.map(move |effect| Style { effect, rank, is_sure: true, written: written.clone() })
     };
-    // Within one rule, a later font or kind of numerals replaces an earlier one.
+    // Within one rule, a later font, content or kind of numerals replaces an earlier one.
     let (mut styles, mut given) = (Vec::from_iter(declarations.iter().flat_map(of_one).rev()), Vec::new());
     styles.retain(|it| {
         let kind = (mem::discriminant(&it.effect), it.rank);
-        let is_single = matches!(it.effect, Effect::Font(_) | Effect::Numerals(_));
+        let is_single = matches!(it.effect, Effect::Font(_) | Effect::Numerals(_) | Effect::Content(_));
         let is_replaced = is_single && given.contains(&kind);
         given.extend((is_single && !is_replaced).then_some(kind));
         !is_replaced

@@ -29,6 +29,8 @@ pub enum Numerals {
     /// A bullet, or nothing.
     None,
     Digits,
+    /// As in `07`.
+    TwoDigits,
     Letters {
         are_capital: bool,
     },
@@ -47,6 +49,7 @@ impl Numerals {
             Some(match word.trim_start_matches("upper-").trim_start_matches("lower-") {
                 "circle" | "disc" | "initial" | "inside" | "none" | "outside" | "square" => return None,
                 "decimal" => Self::Digits,
+                "decimal-leading-zero" => Self::TwoDigits,
                 "alpha" | "latin" => Self::Letters { are_capital },
                 "roman" => Self::Roman { are_capital },
                 word if word.contains(char::is_alphanumeric) => Self::Unknown,
@@ -72,7 +75,7 @@ impl Numerals {
         })
     }
 
-    pub fn label(self, number: i32) -> Option<String> {
+    pub fn written(self, number: i32) -> Option<String> {
         let (mut label, mut rest) = (String::new(), number);
         let are_capital = match self {
             Self::None | Self::Unknown => return None,
@@ -90,17 +93,18 @@ impl Numerals {
                 }
                 are_capital
             }
-            _ => return Some(format!("{number}.")),
+            Self::TwoDigits => return Some(format!("{number:02}")),
+            _ => return Some(number.to_string()),
         };
-        Some(if are_capital { label.to_uppercase() } else { label } + ".")
+        Some(if are_capital { label.to_uppercase() } else { label })
     }
 }
 
 /// The next number of each list.
 #[derive(Default)]
-pub struct Counters(HashMap<NodeId, i32>);
+pub struct Items(HashMap<NodeId, i32>);
 
-impl Counters {
+impl Items {
     /// Items must come in the page's order.
     pub fn count(&mut self, item: ElementRef) -> Option<i32> {
         let list = list_of(item)?;

@@ -329,7 +329,7 @@ impl Setting {
 }
 
 /// All the values that the styles may give a property, joined. Without a sure one, it may keep the `inherited` value.
-fn possible<T: Copy>(
+pub fn possible<T: Clone>(
     styles: &[Style],
     inherited: T,
     join: fn(T, T) -> T,
@@ -338,5 +338,5 @@ fn possible<T: Copy>(
     let given = || styles.iter().filter_map(|style| Some((style, value(&style.effect)?)));
     let surest = given().filter(|(style, _)| style.is_sure).map(|(style, _)| style.rank).max();
     let values = given().filter(|(style, _)| Some(style.rank) >= surest).map(|(_, value)| value);
-    surest.is_none().then_some(inherited).into_iter().chain(values).reduce(join).unwrap_or(inherited)
+    surest.is_none().then(|| inherited.clone()).into_iter().chain(values).reduce(join).unwrap_or(inherited)
 }
