@@ -133,7 +133,8 @@ def test_a_name_with_an_ampersand_means_its_case(url, client, asked):
 def test_a_name_counts_the_filings_that_give_its_partys_initials(url, client):
     texts = {"spaced": "Continental Baking v. E. I. du Pont", "tight": "Continental Baking v. E.I. du Pont"}
     load(url, [filing(*it) for it in (texts | {"unlike": "Continental Baking v. du Bois"}).items()])
-    assert set(ids([client.search("Continental Baking v. du Pont", total=True)])) == set(texts)
+    for ranking in {}, {"ranking": "legal"}:
+        assert set(ids([client.search("Continental Baking v. du Pont", total=True, **ranking)])) == set(texts)
 
 
 def test_a_named_case_that_comes_late_brings_those_that_cite_it(url, client):
