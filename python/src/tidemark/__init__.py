@@ -2,8 +2,10 @@
 
 from ._async import AsyncClient, AsyncWriter
 from ._errors import ApiError, NotSaved, TidemarkError, TooStale, Unreachable, Withheld
+from ._findings import Citation, Quotation, QuotedSource, Unchecked
 from ._requests import Delete, Op, Put, Query
 from ._results import (
+    Checked,
     Document,
     Held,
     Hit,
@@ -24,6 +26,8 @@ __all__ = [
     "ApiError",
     "AsyncClient",
     "AsyncWriter",
+    "Checked",
+    "Citation",
     "Client",
     "Commits",
     "Delete",
@@ -39,12 +43,15 @@ __all__ = [
     "Passage",
     "Put",
     "Query",
+    "Quotation",
+    "QuotedSource",
     "Saved",
     "SearchWarning",
     "Snippet",
     "Stage",
     "TidemarkError",
     "TooStale",
+    "Unchecked",
     "Unreachable",
     "Withheld",
     "WithheldPut",

@@ -36,6 +36,7 @@ class AsyncClient(BaseClient[AsyncConnections]):
     _http_class = AsyncConnections
 
     search = _awaited(Calls.search)
+    check_brief = _awaited(Calls.check_brief)
     open_receipt = _awaited(Calls.open_receipt)
     document = _awaited(Calls.document)
     read = _awaited(Calls.read)

@@ -19,7 +19,7 @@ from ._connections import Outcome
 from ._errors import ApiError, TidemarkError, TooStale, Unreachable, Withheld
 from ._landing import Landing
 from ._requests import Op, Put, Query, encode, encode_op, encode_write, several
-from ._results import Document, Held, Hold, Json, OpenedReceipt, Page, Saved
+from ._results import Checked, Document, Held, Hold, Json, OpenedReceipt, Page, Saved
 from ._session import Commits, Index
 from ._stamps import Stamps
 
@@ -173,7 +173,9 @@ class Calls:
         check: Json = {"session": str(Commits(**{index: commit}))}
         if path == f"/v1/indexes/{index}/write":
             check["ops"] = []
-        elif path == "/v1/search" or path.endswith("/read") or path.startswith("/v1/documents/"):
+        elif (
+            path in ("/v1/search", "/v1/check") or path.endswith("/read") or path.startswith("/v1/documents/")
+        ):
             path, check["ids"] = f"/v1/indexes/{index}/read", []
         else:
             return
@@ -213,8 +215,28 @@ class Calls:
         body = encode({"text": text, "session": session, "models": self._models, **query})
         return Page.from_json((yield from self.send("POST", "/v1/search", body, seconds=seconds)))
 
+    def check_brief(
+        self,
+        text: str,
+        *,
+        receipt: bool = False,
+        at: Commits | None = None,
+        max_staleness_ms: int | None = None,
+        timeout_ms: int = 20_000,
+    ) -> Call[Checked]:
+        """Tests a draft's case citations, with their names, quotations and pages, at one set of commits."""
+        options = {
+            "receipt": receipt,
+            "at": at,
+            "max_staleness_ms": max_staleness_ms,
+            "timeout_ms": timeout_ms,
+        }
+        body = encode({"text": text, "session": None if at else str(self.session), **options})
+        seconds = timeout_ms / 1000 + SEARCH_GRACE_SECONDS
+        return Checked.from_json((yield from self.send("POST", "/v1/check", body, seconds=seconds)))
+
     def open_receipt(self, receipt: str) -> Call[OpenedReceipt]:
-        """The answer that a search with `receipt=True` gave, less the hits that have been sealed."""
+        """The answer that a search or a check with `receipt=True` gave, less what has been sealed."""
         answer = yield from self.send("POST", "/v1/receipts/open", encode({"receipt": receipt}), reads=True)
         return OpenedReceipt.from_json(answer)
 

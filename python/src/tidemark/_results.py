@@ -8,6 +8,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from ._findings import Citation, Unchecked
 from ._session import Commits, Index
 
 Json = dict[str, Any]
@@ -164,12 +165,38 @@ class Page:
 
 
 @dataclass(frozen=True, slots=True)
+class Checked:
+    """It says nothing of whether a case is good law."""
+
+    citations: list[Citation]
+    unchecked: list[Unchecked]
+    stages: dict[Index, Stage]
+    staleness_ms: int
+    receipt: str | None = None
+
+    @property
+    def at(self) -> Commits:
+        """The pinned commits. Pass them as `at` to repeat the check, or to `hold`."""
+        return Commits(**{index: stage.commit for index, stage in self.stages.items()})
+
+    @classmethod
+    def from_json(cls, checked: Json) -> "Checked":
+        citations = list(map(Citation.from_json, checked["citations"]))
+        unchecked = list(map(Unchecked.from_json, checked["unchecked"]))
+        stages = stages_from(checked["stages"])
+        return cls(citations, unchecked, stages, checked["staleness_ms"], checked.get("receipt"))
+
+
+@dataclass(frozen=True, slots=True)
 class OpenedReceipt:
     request: Json
     hits: list[Hit]
     withheld: list[int]
-    """The places in the answer, from 1, of the hits that are left out of `hits`."""
+    """The places in the answer, from 1, of what is left out of `hits`, or for a check out of `citations`."""
     stages: dict[Index, Stage]
+    citations: list[Citation] | None = None
+    """Only for a check, as `unchecked` is."""
+    unchecked: list[Unchecked] | None = None
 
     @property
     def at(self) -> Commits:
@@ -179,7 +206,11 @@ class OpenedReceipt:
     @classmethod
     def from_json(cls, opened: Json) -> "OpenedReceipt":
         hits = [Hit.from_json(hit) for hit in opened["hits"]]
-        return cls(opened["request"], hits, opened["withheld"], stages_from(opened["stages"]))
+        is_check = "citations" in opened
+        citations = list(map(Citation.from_json, opened["citations"])) if is_check else None
+        unchecked = list(map(Unchecked.from_json, opened["unchecked"])) if is_check else None
+        stages = stages_from(opened["stages"])
+        return cls(opened["request"], hits, opened["withheld"], stages, citations, unchecked)
 
 
 @dataclass(frozen=True, slots=True)

@@ -32,6 +32,7 @@ class Client(BaseClient[Connections]):
     _http_class = Connections
 
     search = _blocking(Calls.search)
+    check_brief = _blocking(Calls.check_brief)
     open_receipt = _blocking(Calls.open_receipt)
     document = _blocking(Calls.document)
     read = _blocking(Calls.read)

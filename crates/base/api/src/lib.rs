@@ -3,6 +3,7 @@
 //! A request with an unknown key is an error, so that a misspelt option is never ignored. A response may
 //! gain keys, so that an old client works with a newer cluster.
 
+mod check;
 mod closure;
 mod commit_fault;
 mod doubts;
@@ -25,6 +26,10 @@ mod vector;
 mod waiver;
 mod write;
 
+pub use check::{
+    CheckRequest, CheckResponse, CheckedCitation, CheckedQuotation, CitationStatus, PinStatus,
+    QuotationStatus, QuotedSource, Unchecked, UncheckedKind,
+};
 pub use closure::{Closed, OpenRequest};
 pub use commit_fault::{CommitFault, CommitFaultKind};
 pub use doubts::{

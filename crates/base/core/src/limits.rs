@@ -29,6 +29,9 @@ pub const MAX_HITS: usize = 1000;
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 pub const MAX_CANDIDATES: usize = 2000;
 pub const MAX_READ_IDS: usize = 1000;
+/// Of a brief that is checked.
+pub const MAX_DRAFT_BYTES: usize = 1 << 20;
+pub const MAX_DRAFT_CITATIONS: usize = 2000;
 pub const MAX_TIMEOUT_MS: u64 = 60_000;
 /// Each partition sends the times of one more missing document than a search tolerates.
 pub const MAX_TOLERATED_MISSING: u8 = 100;

@@ -5,8 +5,9 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use tidemark_api::{
-    ApiError, DocumentQuery, DocumentResponse, ErrorCode, Hold, HoldList, HoldRequest, MissingQuery,
-    MissingResponse, ReadRequest, ReadResponse, SearchRequest, SearchResponse, Session, Stages, Status,
+    ApiError, CheckRequest, CheckResponse, DocumentQuery, DocumentResponse, ErrorCode, Hit, Hold, HoldList,
+    HoldRequest, MissingQuery, MissingResponse, ReadRequest, ReadResponse, SearchRequest, SearchResponse,
+    Session, Stages, Status,
 };
 use tidemark_core::{Commit, Commits, Index, Numbering};
 
@@ -131,6 +132,17 @@ impl Incoming for SearchRequest {
     }
 }
 
+impl Incoming for CheckRequest {
+    fn highest(&self) -> Commits {
+        self.at.unwrap_or_default().merge(self.session.unwrap_or_default().0)
+    }
+
+    fn inward(self, numbering: &Renumberer) -> Result<Self, ApiError> {
+        let session = self.session.map(|session| numbering.inner_session(session));
+        Ok(Self { at: numbering.inner_at(self.at)?, session, ..self })
+    }
+}
+
 impl Incoming for (Index, ReadRequest) {
     fn highest(&self) -> Commits {
         let (index, request) = self;
@@ -196,6 +208,8 @@ macro_rules! outgoing {
 
 outgoing! {
     Session: 0;
+    CheckResponse: stages, session;
+    (CheckResponse, Vec<Hit>): 0;
     DocumentResponse: stages, session;
     Hold: at;
 }

@@ -117,7 +117,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
         for (method, operation) in methods.as_object().unwrap() {
             let allowed = match operation["operationId"].as_str().unwrap() {
                 "search" | "document" | "read" | "list" | "holds" | "place_hold" | "release_hold"
-                | "open_receipt" | "field_roles" => [true, false, false, true],
+                | "open_receipt" | "field_roles" | "check" => [true, false, false, true],
                 "write" | "remove_writer" => [false, true, false, true],
                 "missing" => [true, true, false, true],
                 "status" | "metrics" | "merge_sessions" => [true; 4],
@@ -142,7 +142,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
             routes += 1;
         }
     }
-    assert_eq!(routes, 38);
+    assert_eq!(routes, 39);
 }
 
 #[tokio::test]

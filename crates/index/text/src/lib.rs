@@ -18,13 +18,13 @@ mod words;
 mod written;
 
 pub use matching::Places;
-pub use name::{CaseName, Likeness, NameWord, Naming, Sameness};
+pub use name::{CaseName, GivenName, Likeness, NameWord, Naming, Sameness};
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
     Ampersand, Authorities, Citing, Condition, Connector, Demand, FieldName, FieldQuery, Fielded, Manner,
     Meaning, Pattern, Problem, Query, QueryError, Reach, Reference, Slot, Syntax, Term, TermId, Tester,
     citations_in, unclear_ampersand,
 };
-pub use snippet::{Part, Passage, Snippet, Snippets, snippet};
+pub use snippet::{Layout, Part, Passage, Snippet, Snippets, snippet};
 pub use statistics::Statistics;
 pub use words::{List, Mark, Marks, Unit, Word, Words, for_each_word, query_words, words};

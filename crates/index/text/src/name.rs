@@ -1,8 +1,10 @@
 //! The case that a query names, and how much a title is like that name.
 
+mod given;
 mod naming;
 mod party;
 
+pub use given::GivenName;
 pub use naming::Naming;
 pub(crate) use naming::{Form, Spoken};
 pub(crate) use party::{COMPANY_ENDINGS, Kind, Party, PartyWord, spellings_of};

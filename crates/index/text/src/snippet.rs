@@ -4,8 +4,8 @@
 
 mod elsewhere;
 mod endnotes;
-
 mod headings;
+mod layout;
 mod parts;
 mod passages;
 mod reporters;
@@ -13,6 +13,7 @@ mod star_pages;
 
 use std::ops::Range;
 
+pub use layout::Layout;
 pub use parts::Part;
 pub use passages::Passage;
 use serde::{Deserialize, Serialize};

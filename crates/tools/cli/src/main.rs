@@ -57,9 +57,11 @@ enum Command {
     Import(client::import::Args),
     /// Search, and show each stage's commit and staleness
     Search(client::search::Args),
+    /// Check a draft's case citations, with their names, quotations and pages
+    CheckBrief(client::check_brief::Args),
     /// Show or change which fields are searchable, and which have a case's title, citations and date
     Fields(client::fields::Args),
-    /// Show a search's answer again from its receipt, less what is sealed or withheld
+    /// Show the answer to a search or a check again from its receipt, less what is sealed or withheld
     Receipt(client::receipt::Args),
     /// Make sure that filings are never shown again
     Seal(client::seal::Args),
@@ -146,6 +148,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Restore(args) => cluster::backup::restore(args).await,
         Command::Import(args) => client::import::run(args).await,
         Command::Search(args) => client::search::run(args).await,
+        Command::CheckBrief(args) => client::check_brief::run(args).await,
         Command::Fields(args) => client::fields::run(args).await,
         Command::Receipt(args) => client::receipt::run(args).await,
         Command::Seal(args) => client::seal::run(args).await,

@@ -6,9 +6,9 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
-    DocumentResponse, DoubtPage, DoubtedFiling, Erasure, ErrorCode, FieldRoles, FieldRolesRequest, Hold,
-    HoldList, HoldRequest, HoldsToErase, Landing, Lifted, ListRequest, ListResponse, MissingResponse,
-    OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealOrderRequest,
+    CheckRequest, CheckResponse, DocumentResponse, DoubtPage, DoubtedFiling, Erasure, ErrorCode, FieldRoles,
+    FieldRolesRequest, Hold, HoldList, HoldRequest, HoldsToErase, Landing, Lifted, ListRequest, ListResponse,
+    MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealOrderRequest,
     SealOrderResponse, SealPage, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest,
     SearchResponse, Session, SettleRequest, SettleResponse, Status, SweepProgress, Usage, WaiverRequest,
     WaiverResponse, WithholdRequest,
@@ -40,6 +40,11 @@ impl Request {
 impl Client {
     pub async fn search(&self, search: &SearchRequest) -> Result<SearchResponse, Error> {
         self.call(&Request::search(search)).await
+    }
+
+    pub async fn check_brief(&self, check: &CheckRequest) -> Result<CheckResponse, Error> {
+        let timeout = Duration::from_millis(check.timeout_ms()) + SEARCH_GRACE;
+        self.call(&Request { timeout, ..Request::post("/v1/check", check) }).await
     }
 
     pub async fn open_receipt(&self, receipt: &str) -> Result<OpenedReceipt, Error> {

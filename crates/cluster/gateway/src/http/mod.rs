@@ -2,6 +2,7 @@
 
 mod access;
 mod body;
+mod check;
 mod connection;
 mod console;
 mod erasure;

@@ -26,7 +26,7 @@ use utoipa::{
 
 use super::{
     access::Access,
-    console, erasure, fields, lost_batches, seals,
+    check, console, erasure, fields, lost_batches, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
     sessions,
 };
@@ -39,6 +39,7 @@ const FEW_IDS: usize = 2;
 pub fn router(gateway: Gateway, access: Access) -> Router {
     let service = Arc::new(Service::new(gateway, access));
     Router::new()
+        .merge(check::routes())
         .merge(console::routes())
         .merge(seals::routes())
         .merge(erasure::routes())
@@ -73,7 +74,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
 #[openapi(
     info(title = "Tidemark", description = "Three-stage search over pinned commits."),
     paths(
-        open_receipt,
+        open_receipt, check::check,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,

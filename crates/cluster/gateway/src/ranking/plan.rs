@@ -64,7 +64,11 @@ fn check_range(name: &str, value: u64, limit: u64) -> Result<u64, ApiError> {
 }
 
 pub fn check_timeout(request: &SearchRequest) -> Result<Duration, ApiError> {
-    check_range("timeout_ms", request.timeout_ms(), MAX_TIMEOUT_MS).map(Duration::from_millis)
+    timeout_of(request.timeout_ms())
+}
+
+pub fn timeout_of(timeout_ms: u64) -> Result<Duration, ApiError> {
+    check_range("timeout_ms", timeout_ms, MAX_TIMEOUT_MS).map(Duration::from_millis)
 }
 
 fn text_syntax(syntax: Option<Syntax>) -> tidemark_text::Syntax {

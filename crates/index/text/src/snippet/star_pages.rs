@@ -114,6 +114,10 @@ impl<'a> Pages<'a> {
             .then(|| [&*touching[0].label, &*touching[touching.len() - 1].label])
     }
 
+    pub fn last(&self) -> Option<(&str, Range<usize>)> {
+        self.all.last().map(|page| (&*page.label, page.bytes.clone()))
+    }
+
     fn touching(&self, bytes: &Range<usize>) -> &[Page<'a>] {
         let rest = &self.all[self.all.partition_point(|page| page.bytes.end <= bytes.start)..];
         &rest[..rest.partition_point(|page| page.bytes.start < bytes.end)]

@@ -2,6 +2,7 @@
 
 mod audit_log;
 pub mod check;
+pub mod check_brief;
 mod doubts;
 pub mod erase;
 pub mod fields;

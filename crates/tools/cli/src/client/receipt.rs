@@ -13,7 +13,7 @@ use super::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file that `search --receipt` wrote, or - for standard input
+    /// A file that `search --receipt` or `check-brief --receipt` wrote, or - for standard input
     file: PathBuf,
     #[command(flatten)]
     format: Format,
@@ -39,6 +39,9 @@ fn stated(request: &str) -> String {
 }
 
 fn describe(opened: &OpenedReceipt) -> String {
+    if opened.citations.is_some() {
+        return super::check_brief::describe_receipt(opened);
+    }
     let rows = opened.ranked().flat_map(|(rank, hit)| {
         let ranks = [rank.to_string()].into_iter().chain(std::iter::repeat(String::new()));
         ranks

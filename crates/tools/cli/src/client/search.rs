@@ -216,7 +216,7 @@ fn counts(response: &SearchResponse) -> String {
 }
 
 /// Never replaces a file, since an earlier receipt cannot be made again.
-fn save(receipt: &str, path: &Path) -> Result<()> {
+pub fn save(receipt: &str, path: &Path) -> Result<()> {
     let saved = File::create_new(path).and_then(|mut file| {
         writeln!(file, "{receipt}")?;
         file.sync_all()

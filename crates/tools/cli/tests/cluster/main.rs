@@ -8,6 +8,7 @@ mod audit_faults;
 mod backup;
 mod bad_input;
 mod bench;
+mod briefs;
 mod check;
 mod closure;
 mod commands;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tidemark_api::{Warning, WarningCode};
 use tidemark_core::{FieldRoles, View, limits::MAX_CANDIDATES};
-use tidemark_text::Reference;
-use tidemark_wire::shard::{Case, LookUp};
+use tidemark_text::{Query, Reference};
+use tidemark_wire::shard::{Case, LookUp, LookedUp};
 
 use crate::view::{Failure, Pin};
 
@@ -42,27 +42,45 @@ pub fn is_misnamed(references: &[Reference], case: &Case) -> bool {
     !own.is_empty() && !own.iter().any(|reference| may_have_name(reference, case))
 }
 
-/// A search's filter takes no part, since a case that fails it still exists.
+/// The filings that have one of these citations as their own, up to `most` from each partition. A search's filter takes no
+/// part, since a case that fails it still exists.
+pub async fn cases_at(
+    pin: &Pin<'_>,
+    view: View,
+    roles: &Arc<FieldRoles>,
+    citations: Query,
+    most: u32,
+) -> Result<LookedUp, Failure> {
+    let call = LookUp {
+        view,
+        filter: Arc::default(),
+        same_revision: false,
+        roles: roles.clone(),
+        citations: Some(Arc::new(citations)),
+        titles: None,
+        name: None,
+        required: None,
+        most,
+        since: None,
+    };
+    let mut all = LookedUp::default();
+    for reply in pin.ask_all(&call).await? {
+        all.cases.extend(reply.cases);
+        all.left_out.extend(reply.left_out);
+    }
+    all.cases.sort_unstable_by(Case::likeliest_first);
+    Ok(all)
+}
+
 pub async fn resolve(
     pin: &Pin<'_>,
     view: View,
     roles: &Arc<FieldRoles>,
     reference: &Reference,
 ) -> Result<Resolution, Failure> {
-    let call = LookUp {
-        view,
-        filter: Arc::default(),
-        same_revision: false,
-        roles: roles.clone(),
-        citations: Some(Arc::new(reference.query.clone())),
-        titles: None,
-        name: None,
-        required: None,
-        // Hundreds of orders can share a page.
-        most: if reference.name.is_some() { MAX_CANDIDATES as u32 } else { 1 },
-        since: None,
-    };
-    let cases = Vec::from_iter(pin.ask_all(&call).await?.into_iter().flat_map(|reply| reply.cases));
+    // Hundreds of orders can share a page.
+    let most = if reference.name.is_some() { MAX_CANDIDATES as u32 } else { 1 };
+    let cases = cases_at(pin, view, roles, reference.query.clone(), most).await?.cases;
     Ok(match &cases[..] {
         [] => Resolution::NotFound,
         cases if cases.iter().any(|case| may_have_name(reference, case)) => Resolution::Found,

@@ -18,6 +18,9 @@ use tidemark_api::{ApiError, SearchRequest, SearchResponse};
 use tokio::time::Instant;
 
 use attempt::Attempt;
+pub(super) use attempt::{part, star_page};
+pub(super) use citations::cases_at;
+pub(super) use roles::roles_at;
 use signature::{Signer, check_unsigned};
 
 use super::reading::Reading;

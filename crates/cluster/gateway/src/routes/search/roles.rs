@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tidemark_api::Warning;
-use tidemark_core::{Commits, Filter};
+use tidemark_core::{Commits, FieldRoles, Filter};
 use tidemark_text::Query;
 use tokio::time::Instant;
 
 use super::{attempt::Attempt, legal::LegalAttempt, since};
 use crate::{
     ranking::with_field_queries,
-    view::{Failure, Seen},
+    view::{Failure, Pin, Seen, Views},
 };
 
 /// What a search does at its commits.
@@ -29,7 +29,7 @@ impl<'a> Attempt<'a> {
         if plan.legal.is_none() && plan.field_queries.is_empty() {
             return Ok(applied);
         }
-        let seen = self.seen_through_pin().await?;
+        let seen = seen_through(self.views, &self.pin).await?;
         let roles = seen.terms.ranking.roles_at(self.pin.at.keyword);
         let since = plan.exhaustive.as_ref().and_then(|it| it.since).filter(|&it| it != Commits::default());
         let earlier = since.map_or(roles, |since| seen.terms.ranking.roles_at(since.keyword));
@@ -54,22 +54,25 @@ impl<'a> Attempt<'a> {
         let Some(query) = self.plan.snippets.as_deref().filter(|_| self.plan.shows_passages) else {
             return Ok(self.plan.snippets.clone());
         };
-        let seen = self.seen_through_pin().await?;
-        let field = &seen.terms.ranking.roles_at(self.pin.at.keyword).citation;
-        Ok(Some(Arc::new(query.clone().with_citations_in(field))))
+        let roles = roles_at(self.views, &self.pin).await?;
+        Ok(Some(Arc::new(query.clone().with_citations_in(&roles.citation))))
     }
+}
 
-    /// What a barrier has seen of the pinned keyword commit, or of a later one.
-    async fn seen_through_pin(&self) -> Result<Arc<Seen>, Failure> {
-        let commit = self.pin.at.keyword;
-        // A shard can report a commit that was made after the pin's barrier began, and the roles may have changed in it.
-        let mut seen = self.views.barriers.seen();
-        loop {
-            if let Some(seen) = seen.filter(|seen| seen.newest.keyword.commit >= commit) {
-                return Ok(seen);
-            }
-            let patience = self.plan.wanted.deadline.saturating_duration_since(Instant::now());
-            seen = Some(Box::pin(self.views.pass_within(patience)).await?);
+/// The pin must have passed its barrier.
+pub async fn roles_at(views: &Views, pin: &Pin<'_>) -> Result<Arc<FieldRoles>, Failure> {
+    Ok(seen_through(views, pin).await?.terms.ranking.roles_at(pin.at.keyword).clone())
+}
+
+/// What a barrier has seen of the pinned keyword commit, or of a later one.
+async fn seen_through(views: &Views, pin: &Pin<'_>) -> Result<Arc<Seen>, Failure> {
+    // A shard can report a commit that was made after the pin's barrier began, and the roles may have changed in it.
+    let mut seen = views.barriers.seen();
+    loop {
+        if let Some(seen) = seen.filter(|seen| seen.newest.keyword.commit >= pin.at.keyword) {
+            return Ok(seen);
         }
+        let patience = pin.wanted.deadline.saturating_duration_since(Instant::now());
+        seen = Some(Box::pin(views.pass_within(patience)).await?);
     }
 }

@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
-use tidemark_api::{ApiError, Hit, SearchRequest, SearchResponse, Stage, Stages};
+use tidemark_api::{
+    ApiError, CheckResponse, CheckedCitation, Hit, SearchRequest, SearchResponse, Stage, Stages, Unchecked,
+};
 use tidemark_core::PutStamp;
 use tidemark_env::Env;
 use tidemark_wire::receipts::ReceiptKey;
@@ -49,7 +51,7 @@ impl Backlog {
 
 /// What a receipt holds, as JSON, so that these types can gain optional keys and still open old receipts.
 #[derive(Serialize, Deserialize)]
-pub struct Contents<Hits, Figures = Stages> {
+pub struct Contents<Hits, Figures = Stages, Check = Findings> {
     pub request: Box<RawValue>,
     pub hits: Hits,
     /// The stamp of each hit's keyword row, which tells that put from another of its revision.
@@ -58,11 +60,16 @@ pub struct Contents<Hits, Figures = Stages> {
     /// Tells whether the receipt is from before a forced recovery.
     #[serde(default)]
     pub era: u64,
+    /// Only a check has these. Its `hits` are the filings that they name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub findings: Option<Check>,
     /// Last, so that they can be written once the slow work on the rest is done.
     pub stages: Figures,
 }
 
-/// Makes the receipt of one search.
+pub type Findings = (Vec<CheckedCitation>, Vec<Unchecked>);
+
+/// Makes the receipt of one search or check.
 pub struct Issuer {
     /// As the client sent it, without the vectors that the gateway makes from its text.
     request: Box<RawValue>,
@@ -80,15 +87,19 @@ impl Issuer {
         sent: Box<RawValue>,
     ) -> Result<Self, ApiError> {
         let deadline = Instant::now() + crate::ranking::check_timeout(request)?;
-        let key = ring.known(deadline).await?[0].clone();
+        let issuer = Self::until(ring, deadline, request.max_staleness_ms, sent).await?;
         request.timeout_ms = Some(((deadline - Instant::now()).as_millis() as u64).max(1));
-        Ok(Self {
-            request: sent,
-            max_staleness_ms: request.max_staleness_ms,
-            deadline,
-            key,
-            backlog: ring.backlog.clone(),
-        })
+        Ok(issuer)
+    }
+
+    pub async fn until(
+        ring: &Ring,
+        deadline: Instant,
+        max_staleness_ms: Option<u64>,
+        request: Box<RawValue>,
+    ) -> Result<Self, ApiError> {
+        let key = ring.known(deadline).await?[0].clone();
+        Ok(Self { request, max_staleness_ms, deadline, key, backlog: ring.backlog.clone() })
     }
 
     pub async fn issue(
@@ -97,16 +108,44 @@ impl Issuer {
         mut answer: SearchResponse,
         era: u64,
     ) -> Result<SearchResponse, ApiError> {
+        answer.receipt = Some(self.close(env, (&answer.hits, None), &mut answer.stages, era).await?);
+        answer.staleness_ms = answer.stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
+        Ok(answer)
+    }
+
+    /// `cited` are the filings that the answer names.
+    pub async fn issue_for_check(
+        self,
+        env: &Env,
+        mut answer: CheckResponse,
+        cited: &[Hit],
+        era: u64,
+    ) -> Result<CheckResponse, ApiError> {
+        let findings =
+            to_raw_value(&(&answer.citations, &answer.unchecked)).expect("an answer is plain data");
+        answer.receipt = Some(self.close(env, (cited, Some(findings)), &mut answer.stages, era).await?);
+        answer.staleness_ms = answer.stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
+        Ok(answer)
+    }
+
+    /// The `stages` age by the time that a large receipt takes.
+    async fn close(
+        self,
+        env: &Env,
+        (hits, findings): (&[Hit], Option<Box<RawValue>>),
+        stages: &mut Stages,
+        era: u64,
+    ) -> Result<String, ApiError> {
         let Self { request, max_staleness_ms, deadline, key, backlog } = self;
-        let judged = Judged::now(answer.stages, None, max_staleness_ms);
-        let hits = to_raw_value(&answer.hits).expect("an answer is plain data");
-        let stamps = Vec::from_iter(answer.hits.iter().map(|hit| hit.stamp));
-        let bytes = hits.get().len() + request.get().len();
+        let judged = Judged::now(*stages, None, max_staleness_ms);
+        let stamps = Vec::from_iter(hits.iter().map(|hit| hit.stamp));
+        let hits = to_raw_value(hits).expect("an answer is plain data");
+        let bytes = [&hits, &request].into_iter().chain(&findings).map(|json| json.get().len()).sum();
         let ending = |stages| format!("{}}}", to_raw_value(&stages).expect("an answer is plain data"));
-        let longest = answer.stages.map(|stage| Stage { staleness_ms: u64::MAX, ..*stage });
+        let longest = stages.map(|stage| Stage { staleness_ms: u64::MAX, ..*stage });
         let end_bytes = ending(longest).len();
         let begin = move || {
-            let contents = Contents { request, hits, stamps, era, stages: () };
+            let contents = Contents { request, hits, stamps, era, findings, stages: () };
             let json = serde_json::to_vec(&contents).expect("an answer is plain data");
             Unfinished::new(json.strip_suffix(b"null}").expect("the stages come last"), end_bytes)
         };
@@ -122,12 +161,10 @@ impl Issuer {
             let receipt = off_thread(env, deadline, work).await??;
             let passed = judged.elapsed() + FINISHING;
             judged.check_after(passed)?;
-            answer.stages = judged.after(passed);
-            answer.staleness_ms = answer.stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
+            *stages = judged.after(passed);
             receipt
         };
-        answer.receipt = Some(receipt.close(&ending(answer.stages), &key, env.random_bytes())?);
-        Ok(answer)
+        receipt.close(&ending(*stages), &key, env.random_bytes())
     }
 }
 

@@ -31,7 +31,7 @@ fn checksum(bytes: &[u8]) -> [u8; 4] {
 fn too_large() -> ApiError {
     ApiError::too_large(format!(
         "this answer does not fit a receipt, which holds {MAX_RECEIPT_BYTES} bytes, or {MAX_CONTENTS_BYTES} before \
-         compression; lower `limit`, and ask for a receipt with each page"
+         compression; lower `limit`, and ask for a receipt with each page, or check a draft in parts"
     ))
 }
 

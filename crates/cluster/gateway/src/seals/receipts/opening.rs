@@ -3,10 +3,10 @@
 //! Deletes and withholdings bind in every view at once, but a view that lags lacks the latest releases and puts. If those may
 //! bring a hit back, it is judged again in a view that has all that was acknowledged.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::try_join;
-use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
+use tidemark_api::{ApiError, CheckedCitation, Hit, OpenedReceipt, ReceiptRequest, Stages};
 use tidemark_core::{Commit, CommitStamp, Commits, DocKey, PerIndex, PutStamp, Timestamp};
 use tidemark_seals::{LaterRules, Orders};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
@@ -109,7 +109,7 @@ impl Gateway {
         let wanted = Wanted::within(READ_TIMEOUT);
         let turn = timeout_at(wanted.deadline, ring.openings.acquire()).await;
         let _turn = turn.map_err(|_| overloaded("too many receipts are being opened"))?;
-        let (Contents { request, hits, stamps, stages, era }, key) =
+        let (Contents { request, hits, stamps, stages, era, findings }, key) =
             read(self.env(), ring, request.receipt, wanted.deadline).await?;
 
         let keys = &Vec::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
@@ -152,12 +152,27 @@ impl Gateway {
             }
         }
 
-        let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
+        let mut opened = OpenedReceipt {
+            request,
+            hits: Vec::new(),
+            citations: None,
+            unchecked: None,
+            withheld: Vec::new(),
+            stages,
+        };
         for ((rank, hit), is_shown) in (1..).zip(&case.hits).zip(verdicts) {
             match is_shown {
                 Some(true) => opened.hits.push(hit.clone()),
                 _ => opened.withheld.push(rank),
             }
+        }
+        if let Some((mut citations, unchecked)) = findings {
+            let shown = BTreeSet::from_iter(opened.hits.iter().map(|hit| &hit.id));
+            let is_shown =
+                |citation: &CheckedCitation| citation.id.as_ref().is_none_or(|id| shown.contains(id));
+            opened.withheld = (1..).zip(&citations).filter(|it| !is_shown(it.1)).map(|it| it.0).collect();
+            citations.retain(is_shown);
+            (opened.citations, opened.unchecked) = (Some(citations), Some(unchecked));
         }
         Ok(opened)
     }

@@ -29,18 +29,22 @@ pub(super) struct Mentions<'a> {
     pub names: Vec<Naming>,
 }
 
-/// Whether it is a volume, a reporter and a first page, and not a short form, a statute or an article.
-fn is_of_a_case(citation: &str) -> bool {
-    let words = written_words(citation);
-    let [volume, name @ .., page] = &words[..] else { return false };
-    let is_code = |word: &str| ["usc", "usca", "uscs", "cfr", "code", "at", "const"].contains(&word);
-    // The `J.` of `N.J.` is no journal's.
-    let is_state = name.iter().any(|word| ["nj", "mj"].contains(&&*word.text));
-    volume.starts_with_digit()
-        && page.starts_with_digit()
-        && !citation.contains(['§', ':'])
-        && name.first().is_some_and(|word| word.gap.contains(' ') || !word.gap.contains('-'))
-        && !name.iter().any(|word| is_code(&word.text) || (!is_state && NOT_REPORTS.contains(&&*word.text)))
+impl Reference {
+    /// Whether it is a volume, a reporter and a first page, and not a short form, a statute or an article.
+    pub fn is_of_a_case(citation: &str) -> bool {
+        let words = written_words(citation);
+        let [volume, name @ .., page] = &words[..] else { return false };
+        let is_code = |word: &str| ["usc", "usca", "uscs", "cfr", "code", "at", "const"].contains(&word);
+        // The `J.` of `N.J.` is no journal's.
+        let is_state = name.iter().any(|word| ["nj", "mj"].contains(&&*word.text));
+        volume.starts_with_digit()
+            && page.starts_with_digit()
+            && !citation.contains(['§', ':'])
+            && name.first().is_some_and(|word| word.gap.contains(' ') || !word.gap.contains('-'))
+            && !name
+                .iter()
+                .any(|word| is_code(&word.text) || (!is_state && NOT_REPORTS.contains(&&*word.text)))
+    }
 }
 
 impl<'a> Mentions<'a> {
@@ -60,7 +64,7 @@ impl<'a> Mentions<'a> {
         let is_cited = |word: &Spoken<'_>| apart.iter().any(|place| place.contains(&word.place.start));
         let mut names = Vec::from_iter(words.split(is_cited).flat_map(|words| Naming::all_in(text, words)));
         let mut references = Vec::<Reference>::new();
-        for place in citations.iter().filter(|&place| is_of_a_case(&text[place.clone()])) {
+        for place in citations.iter().filter(|&place| Reference::is_of_a_case(&text[place.clone()])) {
             let citation = &text[place.clone()];
             let Some(query) = Query::of_citations(&[citation]) else { continue };
             // Only signs, further pages and the ends of a party stand between a name and its citations.
@@ -68,7 +72,9 @@ impl<'a> Mentions<'a> {
                 text.get(end..place.start).is_some_and(|gap| {
                     let mut words = gap.split(|it: char| !it.is_alphabetic());
                     !gap.contains(';')
-                        && words.all(|word| ["", "c", "et", "al", "ux", "No", "Ltd", "Inc"].contains(&word))
+                        && words.all(|word| {
+                            ["", "c", "et", "al", "ux", "No", "Ltd", "Inc", "supra"].contains(&word)
+                        })
                 })
             };
             let name = match names.iter().position(|name| leads_here(name.place.end)) {

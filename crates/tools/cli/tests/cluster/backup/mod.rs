@@ -1,6 +1,7 @@
 //! Backups and restores, by the commands that an operator uses.
 
 mod age;
+mod briefs;
 mod bucket;
 mod closed_output;
 mod cold_tombstones;

@@ -1,0 +1,175 @@
+//! `POST /v1/check`
+
+use std::{fmt, ops::Not};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::Commits;
+use utoipa::ToSchema;
+
+use crate::{ByIndex, Part, Session, Stage, Stages, StarPage};
+
+/// A draft whose case citations are to be checked.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CheckRequest {
+    /// Up to 1 MiB, with up to 2,000 case citations.
+    pub text: String,
+    /// The answer gains a receipt, which has the draft too.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub receipt: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
+    /// Exactly these commits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<ByIndex<u64>>)]
+    pub at: Option<Commits>,
+    /// A staler answer is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_staleness_ms: Option<u64>,
+    /// The deadline; 20,000 by default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+}
+
+impl CheckRequest {
+    pub const DEFAULT_TIMEOUT_MS: u64 = 20_000;
+
+    pub fn timeout_ms(&self) -> u64 {
+        self.timeout_ms.unwrap_or(Self::DEFAULT_TIMEOUT_MS)
+    }
+}
+
+/// It says nothing of whether a case is good law.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CheckResponse {
+    /// In the order of the draft. Parallel citations are one each.
+    pub citations: Vec<CheckedCitation>,
+    /// What a reader must still check.
+    #[serde(default)]
+    pub unchecked: Vec<Unchecked>,
+    /// `left_out` counts the cited filings that an index has not received.
+    #[schema(value_type = ByIndex<Stage>)]
+    pub stages: Stages,
+    /// The largest of the stages' figures.
+    pub staleness_ms: u64,
+    pub session: Session,
+    /// For `POST /v1/receipts/open`, if the check asked for one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CheckedCitation {
+    /// In code points of the draft, from the name to the date.
+    pub start: u32,
+    pub end: u32,
+    /// The full citation that it is or stands for. Failing that, as it is written.
+    pub citation: String,
+    pub status: CitationStatus,
+    /// The filing that has the citation.
+    pub id: Option<String>,
+    pub title: Option<String>,
+    /// `wrong`, if the case has no such page as the draft gives. Otherwise the key is absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pin: Option<PinStatus>,
+    /// The nearest of its quotations, unless another has a fault.
+    pub quotation: Option<CheckedQuotation>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_quotations: Vec<CheckedQuotation>,
+}
+
+impl CheckedCitation {
+    pub fn quotations(&self) -> impl Iterator<Item = &CheckedQuotation> {
+        self.quotation.iter().chain(&self.other_quotations)
+    }
+
+    pub fn has_fault(&self) -> bool {
+        self.status != CitationStatus::Found
+            || self.pin == Some(PinStatus::Wrong)
+            || self.quotations().any(CheckedQuotation::has_fault)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CitationStatus {
+    Found,
+    /// A filing has the citation, under another name.
+    NameDiffers,
+    /// Among the filings that the caller may see.
+    NotFound,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CheckedQuotation {
+    /// In code points of the draft, without the quotation marks.
+    pub start: u32,
+    pub end: u32,
+    pub status: QuotationStatus,
+    /// The page on which it begins, if the filing has those of the cited reporter.
+    pub page: Option<StarPage>,
+    /// The page on which it ends, if that is a later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_page: Option<StarPage>,
+    /// Null if either page is unknown.
+    pub pin: Option<PinStatus>,
+    pub part: Option<Part>,
+    /// The filing's own words. For a quotation that is not found, those that are most like it, if any are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<QuotedSource>,
+}
+
+impl CheckedQuotation {
+    pub fn has_fault(&self) -> bool {
+        self.status != QuotationStatus::Found || self.pin == Some(PinStatus::Wrong)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum QuotationStatus {
+    Found,
+    NotFound,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PinStatus {
+    Right,
+    Wrong,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QuotedSource {
+    /// In code points of the filing's text.
+    pub start: u32,
+    pub end: u32,
+    /// The first 2,000 bytes at most.
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Unchecked {
+    /// In code points of the draft.
+    pub start: u32,
+    pub end: u32,
+    pub kind: UncheckedKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UncheckedKind {
+    /// A case that is cited in no reporter.
+    Citation,
+    /// A quotation that the draft does not clearly attribute to a case.
+    Quotation,
+}
+
+impl fmt::Display for UncheckedKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Citation => "a case with no reporter's page",
+            Self::Quotation => "a quotation with no case",
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! Pairs a draft's double quotation marks.
+
+use std::ops::Range;
+
+/// The last two are what curly marks become when they are decoded wrongly.
+pub const MARKS: [char; 6] = ['"', '“', '”', '„', '\u{93}', '\u{94}'];
+/// A mark that is still open this much later has lost its partner.
+const LONGEST_BYTES: usize = 20_000;
+/// Of a quotation that keeps its source's double marks.
+const LONGEST_CARELESS_BYTES: usize = 400;
+
+#[derive(PartialEq)]
+enum Facing {
+    Opens,
+    Closes,
+    /// As the marks of `" 'so' "` do.
+    Either,
+}
+
+fn facing(text: &str, at: usize, mark: char) -> Facing {
+    let before = text[..at].chars().next_back().unwrap_or('\n');
+    let after = text[at + mark.len_utf8()..].chars().next().unwrap_or('\n');
+    let is_led = before.is_whitespace() || "([".contains(before);
+    let is_followed = after.is_whitespace() || ",;:)?!".contains(after);
+    match mark {
+        '“' | '„' | '\u{93}' => Facing::Opens,
+        '”' | '\u{94}' => Facing::Closes,
+        _ if before == '\n' => Facing::Opens,
+        _ if after == '\n' => Facing::Closes,
+        _ if is_led && (after.is_alphanumeric() || "`‘'$§(".contains(after)) => Facing::Opens,
+        _ if !is_led && is_followed => Facing::Closes,
+        _ => Facing::Either,
+    }
+}
+
+/// Only such a quotation runs to several paragraphs.
+fn is_set_apart(text: &str, at: usize) -> bool {
+    at == 0 || ["\n", ": ", ", "].iter().any(|it| text[..at].ends_with(it))
+}
+
+/// The outermost quotations, in order and with their marks.
+pub fn quoted(text: &str) -> Vec<Range<usize>> {
+    let (mut all, mut open) = (Vec::<Range<usize>>::new(), Vec::<usize>::new());
+    // A quotation goes on into the next paragraph if that begins with a mark, or if a page's end only seemed to end one.
+    let mut is_past_paragraph = false;
+    for (at, mark) in text.char_indices() {
+        is_past_paragraph |= mark == '\n';
+        // A dash that is decoded wrongly ends as those marks do.
+        if !MARKS.contains(&mark) || (mark != '"' && text[..at].ends_with('\u{80}')) {
+            continue;
+        }
+        if open.last().is_some_and(|last| at - last > LONGEST_BYTES) {
+            open.clear();
+        }
+        match facing(text, at, mark) {
+            Facing::Opens
+                if text[..at].ends_with('\n') && open.last().is_some_and(|&it| is_set_apart(text, it)) => {}
+            Facing::Opens if is_past_paragraph => open = vec![at],
+            Facing::Opens => open.push(at),
+            Facing::Either if open.is_empty() => open.push(at),
+            Facing::Closes | Facing::Either => {
+                let Some(start) = open.pop() else { continue };
+                let inner = all.partition_point(|inner| inner.start < start);
+                // A quotation has others only inside single marks. So this one runs past footnotes, which have their own.
+                let is_parted = all.get(inner).is_some_and(|first| {
+                    at - start > LONGEST_CARELESS_BYTES
+                        && !text[start..first.start].contains(['‘', '`', '\''])
+                });
+                if !is_parted {
+                    all.truncate(inner);
+                    all.push(start..at + mark.len_utf8());
+                }
+            }
+        }
+        is_past_paragraph = false;
+    }
+    all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stray_mark_spoils_no_other_quotation() {
+        for (text, expected) in [
+            (r#"a 12" pipe, "one" and "two""#, vec![r#""one""#, r#""two""#]),
+            ("“lost. He said “one”.", vec!["“one”"]),
+            (r#"He said "a "b" c" and " 'd' " too"#, vec![r#""a "b" c""#, r#"" 'd' ""#]),
+            ("\"One.\n\"Two.\" So", vec!["\"One.\n\"Two.\""]),
+            ("\"Lost.\nHe said \"two\" and 12\" more", vec!["\"two\""]),
+        ] {
+            assert_eq!(Vec::from_iter(quoted(text).into_iter().map(|it| &text[it])), expected);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! A draft's citations and quotations, and whether an opinion bears them out.
+//!
+//! Everything here works on text alone. [`Draft::read`] says what a draft cites and quotes. The gateway finds those cases
+//! in one view, and an [`Opinion`] then tests the quotations and pages.
+//!
+//! A lawyer files what is reported as found. So in doubt a thing is not found, or is listed as unchecked.
+
+mod cases;
+mod draft;
+mod opinion;
+mod pin;
+
+pub use cases::{Listed, Resolved, Shelf, Shelved};
+pub use draft::{Citation, Draft, Quotation, Target, TooMany, Unchecked};
+pub use opinion::{Opinion, Quoted, TooHard};
+pub use pin::Pin;

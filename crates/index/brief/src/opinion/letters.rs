@@ -1,0 +1,162 @@
+//! A text as the run of its folded letters and digits, with what parts each from the one before.
+//!
+//! Quotations are compared in this form. So capitals, punctuation and the breaking of lines make no difference, and all
+//! else does: `notable` is not `not able`, `1.5` is not `15`, and `State's` is not `States`.
+
+use std::ops::Range;
+
+use tidemark_text::{Mark, Words, words};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Gap {
+    None,
+    /// Printers and writers add and drop these, so it agrees with any gap. But no quotation begins or ends at one, as
+    /// `custodial` would in `non-custodial`.
+    Hyphen,
+    /// A dash, signs without a space, or a line's end, where a hyphen may have been lost.
+    Loose,
+    Space,
+}
+
+impl Gap {
+    pub fn agrees_with(self, other: Self) -> bool {
+        !matches!((self, other), (Self::None, Self::Space) | (Self::Space, Self::None))
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Letters {
+    pub bytes: Vec<u8>,
+    /// Before each byte.
+    pub gaps: Vec<Gap>,
+    /// For each byte, where its character begins in the text.
+    offsets: Vec<u32>,
+}
+
+/// The bytes of the page marks, running heads, footnote calls and footnotes that interrupt a text, in order.
+pub fn interruptions(text: &str) -> Vec<Range<usize>> {
+    let (mut all, mut words) = (Vec::<Range<usize>>::new(), Words::new(text));
+    let (mut notes, mut last_end) = (None, 0);
+    while let Some((word, marks)) = words.next_with_marks() {
+        if marks.has(Mark::Resumed)
+            && let Some(start) = notes.take()
+        {
+            all.truncate(all.partition_point(|aside| aside.start < start));
+            all.push(start..word.start);
+        }
+        if marks.has(Mark::Footnotes) {
+            notes = Some(word.start);
+        }
+        if marks.has(Mark::Rejoined) || word.start < last_end {
+            continue;
+        }
+        last_end = word.end;
+        // The inner piece of `sh[oul]d` is marked too.
+        let is_piece = text[..word.start].ends_with(['[', ']', '\'', '’'])
+            && word.text.bytes().all(|it| it.is_ascii_lowercase());
+        if marks.has(Mark::Aside) && !is_piece {
+            all.push(word.start..word.end);
+        }
+    }
+    all
+}
+
+impl Letters {
+    /// Less the `skipped` bytes.
+    pub fn of(text: &str, skipped: &[Range<usize>]) -> Self {
+        let mut all = Self::default();
+        let (mut from, mut last_end, mut has_skipped) = (0, 0, false);
+        for skip in skipped.iter().chain([&(text.len()..text.len())]) {
+            for (at, character) in text[from..skip.start.max(from)].char_indices() {
+                if !character.is_alphanumeric() && character != '$' && character != '%' {
+                    continue;
+                }
+                let (at, mut buffer) = (from + at, [0; 4]);
+                let foreign =
+                    (!character.is_ascii()).then(|| words(character.encode_utf8(&mut [0; 4])).concat());
+                let folded =
+                    foreign.as_deref().unwrap_or(character.to_ascii_lowercase().encode_utf8(&mut buffer));
+                let Some(&first) = folded.as_bytes().first() else { continue };
+                let mut gap = match &text[last_end..at] {
+                    _ if all.bytes.is_empty() => Gap::Space,
+                    "" => Gap::None,
+                    " " => Gap::Space,
+                    signs => all.gap_of(signs, first, has_skipped, last_end),
+                };
+                if first == b'%' || all.bytes.last() == Some(&b'$') {
+                    gap = Gap::None;
+                }
+                for &byte in folded.as_bytes() {
+                    all.push(byte, std::mem::replace(&mut gap, Gap::None), at);
+                }
+                (last_end, has_skipped) = (at + character.len_utf8(), false);
+            }
+            (from, has_skipped) = (skip.end.max(from), true);
+        }
+        all
+    }
+
+    fn push(&mut self, byte: u8, gap: Gap, at: usize) {
+        self.bytes.push(byte);
+        self.gaps.push(gap);
+        self.offsets.push(at as u32);
+    }
+
+    /// Keeps a sign that belongs to its word or number.
+    fn gap_of(&mut self, signs: &str, next: u8, has_skipped: bool, at: usize) -> Gap {
+        let is_in_number = next.is_ascii_digit() && self.bytes.last().is_some_and(u8::is_ascii_digit);
+        let kept = match signs.trim_matches(['[', ']']) {
+            "'" | "’" | "‘" | "\u{92}" => b'\'',
+            "." if is_in_number => b'.',
+            "," if is_in_number => return Gap::None,
+            "" => return Gap::None,
+            _ if is_in_number => return Gap::Space,
+            signs if signs.contains('\n') && signs.trim().is_empty() => return Gap::Loose,
+            signs => {
+                let is_hyphen = signs.starts_with(['-', '‐', '‑', '\u{ad}', '¬', '\u{2}', '\u{fffe}']);
+                return match signs.contains(char::is_whitespace) {
+                    _ if is_hyphen && !signs.starts_with("--") => Gap::Hyphen,
+                    true if !has_skipped || signs.starts_with(char::is_whitespace) => Gap::Space,
+                    _ => Gap::Loose,
+                };
+            }
+        };
+        self.push(kept, Gap::None, at);
+        Gap::None
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Whether a word begins or the text ends at `at`.
+    pub fn is_edge(&self, at: usize) -> bool {
+        self.gaps.get(at).is_none_or(|gap| matches!(gap, Gap::Loose | Gap::Space))
+    }
+
+    /// The edges from `at` on.
+    pub fn edges_from(&self, at: usize) -> impl Iterator<Item = usize> {
+        (at..=self.len()).filter(|&at| self.is_edge(at))
+    }
+
+    /// The last edge up to `at`, or else a place that is further back than any word is long.
+    pub fn edge_before(&self, at: usize) -> usize {
+        (at.saturating_sub(64)..=at).rfind(|&at| self.is_edge(at)).unwrap_or(at.saturating_sub(64))
+    }
+
+    pub fn words(&self, within: Range<usize>) -> impl Iterator<Item = &[u8]> {
+        let mut start = within.start;
+        let ends = (within.start + 1..=within.end).filter(move |&at| at == within.end || self.is_edge(at));
+        ends.map(move |end| &self.bytes[std::mem::replace(&mut start, end)..end])
+    }
+
+    pub fn slice(&self, within: Range<usize>) -> Self {
+        Self { bytes: self.bytes[within.clone()].into(), gaps: self.gaps[within].into(), offsets: Vec::new() }
+    }
+
+    /// The bytes of `text` that these letters, of which there must be some, come from.
+    pub fn source(&self, text: &str, within: &Range<usize>) -> Range<usize> {
+        self.offsets[within.start] as usize
+            ..text.ceil_char_boundary(self.offsets[within.end - 1] as usize + 1)
+    }
+}

@@ -1,0 +1,143 @@
+//! Tests quotations and pages against an opinion's text.
+
+mod letters;
+mod pattern;
+mod search;
+
+use std::{cell::OnceCell, ops::Range};
+
+use letters::{Letters, interruptions};
+pub(crate) use pattern::Pattern;
+use search::{Budget, Search};
+use tidemark_text::{Layout, Part, Query};
+
+use crate::{Pin, Quotation, draft::split_citation};
+
+/// For all of one opinion's quotations. It is about a second's work.
+const BUDGET_LETTERS: usize = 1 << 30;
+/// Of the places that have a quotation.
+const MOST_PLACES: usize = 1000;
+/// A page has more, so a text has no more pages after its last mark than it has of these.
+const LEAST_PAGE_BYTES: usize = 1000;
+
+#[derive(Debug, thiserror::Error)]
+#[error("has quotations that take too long to find in one of its cases; check it in parts")]
+pub struct TooHard;
+
+pub struct Opinion<'a> {
+    text: &'a str,
+    layout: Layout<'a>,
+    /// Without what interrupts the text, and with it.
+    letters: [OnceCell<Letters>; 2],
+    budget: Budget,
+}
+
+/// What an opinion has of a quotation.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Quoted {
+    pub is_found: bool,
+    /// The bytes that have it. If it is not found, those that are most like it, if any are.
+    pub source: Option<Range<usize>>,
+    /// Its first and last, in the reporter that the draft cites.
+    pub pages: Option<[String; 2]>,
+    pub is_pin_right: Option<bool>,
+    pub part: Option<Part>,
+}
+
+/// `364A` counts as 364.
+fn page_number(label: &str) -> Option<u32> {
+    label.trim_end_matches(char::is_alphabetic).parse().ok()
+}
+
+impl<'a> Opinion<'a> {
+    /// `citations` are the values of the filing's field for those.
+    pub fn new(text: &'a str, citations: &[&'a str]) -> Self {
+        Self {
+            text,
+            layout: Layout::of(text, citations),
+            letters: Default::default(),
+            budget: Budget(BUDGET_LETTERS),
+        }
+    }
+
+    fn is_paged_as(&self, citation: &str) -> bool {
+        let query = Query::of_citations(&[citation]);
+        self.layout.reporter().zip(query).is_some_and(|(reporter, query)| query.matches(reporter))
+    }
+
+    /// Whether the report at `citation` has the pin's pages. Nothing, if the text does not show where it ends.
+    pub fn has_pages(&self, citation: &str, pin: &Pin) -> Option<bool> {
+        let (_, first) = split_citation(citation)?;
+        // These number each case, and its pages from 1.
+        if citation.contains(" WL ") || citation.contains("LEXIS") {
+            return None;
+        }
+        if !pin.begins_within(&(first..=u32::MAX)) {
+            return Some(false);
+        }
+        let (label, bytes) = self.layout.last_page().filter(|_| self.is_paged_as(citation))?;
+        let last = page_number(label)?;
+        if pin.begins_within(&(first..=last)) {
+            return Some(true);
+        }
+        let further = 1 + (self.text.len() - bytes.start) / LEAST_PAGE_BYTES;
+        (!pin.begins_within(&(first..=last + further as u32))).then_some(false)
+    }
+
+    fn search<'s>(text: &'s str, letters: &'s [OnceCell<Letters>; 2], is_whole: bool) -> Search<'s> {
+        let read = || Letters::of(text, &if is_whole { Vec::new() } else { interruptions(text) });
+        Search { text, letters: letters[usize::from(is_whole)].get_or_init(read) }
+    }
+
+    /// The bytes of each place that has it.
+    fn places(&mut self, pattern: &Pattern) -> Result<Vec<Range<usize>>, TooHard> {
+        let omitting = pattern.omits_citations.then(|| pattern.written.omitting_citations());
+        for runs in [&pattern.written].into_iter().chain(&omitting) {
+            for is_whole in [false, true] {
+                let search = Self::search(self.text, &self.letters, is_whole);
+                let found = search.all(runs, &mut self.budget)?;
+                let places = found.iter().take(MOST_PLACES).map(|it| search.letters.source(self.text, it));
+                // An ellipsis does not lead from one judge's words to another's.
+                let places = Vec::from_iter(places.filter(|bytes| !self.layout.spans_opinions(bytes)));
+                if !places.is_empty() {
+                    return Ok(places);
+                }
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// `citation` is the one of the case's own that the pin belongs to.
+    pub fn find(
+        &mut self,
+        quotation: &Quotation,
+        citation: &str,
+        pin: Option<&Pin>,
+    ) -> Result<Quoted, TooHard> {
+        let places = self.places(&quotation.pattern)?;
+        let is_paged = !places.is_empty() && self.is_paged_as(citation);
+        let each = places.into_iter().map(|bytes| {
+            let pages = self.layout.pages(bytes.clone()).filter(|_| is_paged);
+            let numbers = pages.and_then(|[first, last]| Some(page_number(first)?..=page_number(last)?));
+            Quoted {
+                is_found: true,
+                pages: pages.map(|pages| pages.map(String::from)),
+                is_pin_right: pin.zip(numbers).map(|(pin, pages)| pin.touches(&pages)),
+                part: self.layout.part(&bytes),
+                source: Some(bytes),
+            }
+        });
+        // The page is wrong only if it is so for every place.
+        let rank = |it: &Quoted| {
+            let pin = it.is_pin_right.map_or(1, |is_right| if is_right { 0 } else { 2 });
+            (pin, it.part != Some(Part::Majority), it.pages.is_none(), it.source.as_ref().map(Range::len))
+        };
+        if let Some(best) = each.min_by_key(rank) {
+            return Ok(best);
+        }
+        let search = Self::search(self.text, &self.letters, false);
+        let nearest =
+            search.nearest(&quotation.pattern.written, &mut self.budget)?.filter(|it| !it.is_empty());
+        Ok(Quoted { source: nearest.map(|it| search.letters.source(self.text, &it)), ..Quoted::default() })
+    }
+}

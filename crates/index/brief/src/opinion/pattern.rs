@@ -1,0 +1,137 @@
+//! A quotation as runs of letters that its source must have, and the liberties that it takes between them.
+
+use super::letters::Letters;
+
+/// Brackets stand for up to this many more words than they have.
+const FURTHER_REPLACED_WORDS: usize = 8;
+const NEGATIONS: &[&str] = &["cannot", "neither", "never", "no", "none", "nor", "not", "nothing", "without"];
+
+pub fn is_negation(word: &[u8]) -> bool {
+    word.ends_with(b"n't") || NEGATIONS.iter().any(|it| it.as_bytes() == word)
+}
+
+/// What stands between two runs, or before the first or after the last.
+#[derive(Clone, Default)]
+pub struct Joint {
+    pub has_ellipsis: bool,
+    /// The most whole words that its brackets stand for.
+    pub replaced_words: usize,
+    /// A bracket ends the word before, as in `appl[ies]`.
+    pub alters_ending: bool,
+    /// The letters in a bracket that begins the word after, as in `[T]he`.
+    pub beginning: Option<Vec<u8>>,
+    /// Its brackets have a word such as `not`.
+    pub negates: bool,
+    /// A citation may have been left out here.
+    pub may_omit_citation: bool,
+}
+
+#[derive(Clone)]
+pub struct Runs {
+    /// None is empty.
+    pub runs: Vec<Letters>,
+    /// One more than the runs.
+    pub joints: Vec<Joint>,
+}
+
+pub struct Pattern {
+    pub written: Runs,
+    /// The draft says that it leaves out citations.
+    pub omits_citations: bool,
+}
+
+/// The length of the ellipsis that `text` begins with, if it does.
+fn ellipsis(text: &str) -> Option<usize> {
+    if text.starts_with('…') {
+        return Some('…'.len_utf8());
+    }
+    let sign = text.chars().next().filter(|sign| matches!(sign, '.' | '*'))?;
+    let run = &text[..text.len() - text.trim_start_matches([sign, ' ', '\n']).len()];
+    (run.matches(sign).count() >= 3).then_some(run.len())
+}
+
+impl Runs {
+    fn joint(&mut self) -> &mut Joint {
+        self.joints.last_mut().expect("there is one before the first run")
+    }
+
+    fn push(&mut self, text: &str) {
+        let run = Letters::of(text, &[]);
+        if run.len() > 0 {
+            self.runs.push(run);
+            self.joints.push(Joint::default());
+        }
+    }
+
+    /// Returns how many whole words the brackets have.
+    fn bracket(&mut self, before: &str, inside: &str, after: &str) -> usize {
+        let letters = Letters::of(inside, &[]);
+        let words = letters.words(0..letters.len()).count();
+        let is_word_part = |it: char| it.is_alphanumeric();
+        let is_call = !inside.is_empty() && inside.bytes().all(|byte| byte.is_ascii_digit());
+        let ends_word =
+            before.trim_end_matches(['\'', '’', '\u{ad}', '-']).ends_with(is_word_part) && !is_call;
+        let begins_word = after.trim_start_matches(['\'', '’', '\u{ad}', '-']).starts_with(is_word_part);
+        let joint = self.joint();
+        joint.alters_ending |= ends_word;
+        joint.negates |= letters.words(0..letters.len()).any(is_negation);
+        joint.has_ellipsis |= ellipsis(inside.trim()).is_some() || inside.to_lowercase().contains("omitted");
+        let is_whole = words > 1
+            || !(ends_word || begins_word)
+            || after.starts_with(['\'', '’', '-'])
+            || before.ends_with('-');
+        if is_whole {
+            joint.replaced_words += words + FURTHER_REPLACED_WORDS;
+        }
+        joint.beginning = begins_word.then_some(letters.bytes);
+        if is_whole && !joint.has_ellipsis { words } else { 0 }
+    }
+
+    /// With the number of words in brackets. Unless it `reads_brackets`, the source must have those too.
+    fn read(text: &str, reads_brackets: bool) -> (Self, usize) {
+        let mut all = Self { runs: Vec::new(), joints: vec![Joint::default()] };
+        let (mut start, mut at, mut bracketed) = (0, 0, 0);
+        while let Some(next) = text[at..].chars().next() {
+            let rest = &text[at..];
+            let inside = rest.strip_prefix('[').filter(|_| reads_brackets).and_then(|inside| {
+                Some(&inside[..inside.find(['[', ']']).filter(|&end| inside[end..].starts_with(']'))?])
+            });
+            let Some(length) = inside.map(|it| it.len() + 2).or_else(|| ellipsis(rest)) else {
+                at += next.len_utf8();
+                continue;
+            };
+            all.push(&text[start..at]);
+            match inside {
+                Some(inside) => bracketed += all.bracket(&text[start..at], inside, &rest[length..]),
+                None => all.joint().has_ellipsis = true,
+            }
+            (start, at) = (at + length, at + length);
+        }
+        all.push(&text[start..]);
+        (all, bracketed)
+    }
+
+    /// The same, with a joint between every two words at which a citation may stand.
+    pub fn omitting_citations(&self) -> Self {
+        let mut all = Self { runs: Vec::new(), joints: vec![self.joints[0].clone()] };
+        for (run, joint) in self.runs.iter().zip(&self.joints[1..]) {
+            let mut start = 0;
+            for end in run.edges_from(1) {
+                all.runs.push(run.slice(std::mem::replace(&mut start, end)..end));
+                let joint = if end == run.len() { joint.clone() } else { Joint::default() };
+                all.joints.push(Joint { may_omit_citation: true, ..joint });
+            }
+        }
+        all
+    }
+}
+
+impl Pattern {
+    pub fn new(text: &str, omits_citations: bool) -> Self {
+        let (written, bracketed) = Runs::read(text, true);
+        let own: usize = written.runs.iter().map(|run| run.words(0..run.len()).count()).sum();
+        // `[The police may never search] a [car]` would be found anywhere.
+        let says_enough = own > 0 && (own >= 4 || own >= bracketed);
+        Self { written: if says_enough { written } else { Runs::read(text, false).0 }, omits_citations }
+    }
+}

@@ -1,0 +1,381 @@
+//! What is read in a draft, and what an opinion bears out.
+
+use proptest::prelude::*;
+use tidemark_brief::{Citation, Draft, Listed, Opinion, Quoted, Resolved, Target, Unchecked};
+use tidemark_text::Part;
+
+const CITE: &str = "Harlow v. Venn, 512 U.S. 100";
+const OPINION: &str = "512 U.S. 100 (1994)\n\nHARLOW v. VENN\n\n\
+    JUSTICE LYNCH delivered the opinion of the Court.\n\n\
+    An officer is not liable for a non-custodial search. The State's burden is $1,500, or 1.5 percent of the \
+    whole.[1] We are not able to say more. *101 The rule applies to every officer who acts in good faith, and it \
+    pro-\ntects *102 the public too. Stahl v. Ohio, 392 U. S. 1, 20 (1968); see id., at 22. It is an old rule, and \
+    a constitutional one. *103 The judgment is affirmed.\n\n\
+    JUSTICE STAHL, dissenting.\n\n\
+    No officer should escape the law. *104 I respectfully dissent.\n\nNOTES\n\n[1] The sum has since been raised.";
+
+fn read(draft: &str) -> Draft {
+    Draft::read(draft, 2000).unwrap()
+}
+
+fn at(draft: &str, place: &std::ops::Range<u32>) -> String {
+    draft.chars().skip(place.start as usize).take(place.len()).collect()
+}
+
+/// Each citation as the draft writes it, with what it stands for and its quotations.
+fn outline(draft: &str) -> Vec<String> {
+    let line = |citation: &Citation| {
+        let quoted = citation.quotations.iter().map(|it| format!(" <{}>", at(draft, &it.place)));
+        format!("{} = {}{}", at(draft, &citation.place), citation.text, String::from_iter(quoted))
+    };
+    read(draft).citations.iter().map(line).collect()
+}
+
+fn quoted_in(draft: &str) -> Quoted {
+    let citation = read(draft).citations.remove(0);
+    let mut opinion = Opinion::new(OPINION, &["512 U.S. 100", "114 S. Ct. 2000"]);
+    opinion.find(&citation.quotations[0], &citation.text, citation.pin.as_ref()).unwrap()
+}
+
+fn is_found(words: &str) -> bool {
+    quoted_in(&format!("“{words}” {CITE} (1994).")).is_found
+}
+
+/// What the last citation of the draft comes to, among filings with these titles and citations.
+fn resolved(draft: &str, filings: &[(&str, &str)]) -> Resolved {
+    let filings = Vec::from_iter(filings.iter().map(|it| [[it.0.to_owned()], [it.1.to_owned()]]));
+    let citation = read(draft).citations.pop().unwrap();
+    let listed = filings.iter().map(|[titles, citations]| Listed { titles, citations });
+    citation.target.shelf().unwrap().with(listed).resolve(&citation)
+}
+
+#[test]
+fn short_forms_stand_for_the_full_citation_before_them() {
+    let draft = "Café rules apply. See Harlow v. Venn, 512 U.S. 100, 101 (1994) (quoting Stahl v. Ohio, 392 U.S. 1 (1968)). \
+        Id. at 102. Doe v. Roe, 512 U.S. 300 (1994). Harlow, 512 U.S., at 103; Stahl, supra, at 20. Ibid. \
+        It was said at 512 U.S. at 305.";
+    let expected = [
+        "Harlow v. Venn, 512 U.S. 100, 101 (1994) = 512 U.S. 100",
+        "Stahl v. Ohio, 392 U.S. 1 (1968) = 392 U.S. 1",
+        "Id. at 102 = 512 U.S. 100",
+        "Doe v. Roe, 512 U.S. 300 (1994) = 512 U.S. 300",
+        "Harlow, 512 U.S., at 103 = 512 U.S. 100",
+        "Stahl, supra, at 20 = 392 U.S. 1",
+        "Ibid. = 392 U.S. 1",
+        "512 U.S. at 305 = 512 U.S. 300",
+    ];
+    assert_eq!(outline(draft), expected);
+    assert_eq!(read(draft).citations[6].pin.as_ref().unwrap().first_page(), 20);
+}
+
+#[test]
+fn an_id_after_another_authority_is_no_case() {
+    for other in [
+        "42 U.S.C. § 1983",
+        "App. 12",
+        "Tr. of Oral Arg. 101",
+        "R. at 45",
+        "ECF No. 12",
+        "Compl. ¶ 7",
+        "Brief for Petitioner 101",
+        "80 Harv. L. Rev. 1, 20 (1966)",
+        "L. Tribe, Constitutional Law 101 (2d ed. 1988)",
+        "Doe v. Roe, No. 12-345 (D. Mass. May 1, 2013)",
+        "Doe v. Roe, 600 U.S. ___ (2023)",
+    ] {
+        let draft =
+            format!("{CITE} (1994). It was so. {other}. “The rule applies to every officer.” Id. at 101.");
+        assert_eq!(outline(&draft).len(), 1, "{other}");
+        assert_eq!(read(&draft).unchecked.last().unwrap().1, Unchecked::Quotation, "{other}");
+    }
+    assert_eq!(outline(&format!("{CITE}. So § 1983 applies. Id. at 101.")).len(), 2);
+    assert_eq!(read("See Doe v. Roe, No. 12-345 (D. Mass. 2013).").unchecked, [(4..14, Unchecked::Citation)]);
+}
+
+#[test]
+fn a_quotation_goes_with_the_citation_that_claims_it() {
+    let (a, b) = ("A v. B, 1 U.S. 1 (1790)", "C v. D, 2 U.S. 2 (1791)");
+    for (draft, owner) in [
+        (format!("{a}. It said “Quote.” {b}."), 1),
+        (format!("{a}. The \"Quote\" test is old. {b}."), 1),
+        (format!("In {a}, we said “Quote.” See also {b}."), 0),
+        (format!("In {a}, we said “Quote.” In {b}, we agreed."), 0),
+        (format!("In {a}, we said “Quote.” {b}, agreed."), 0),
+        (format!("See {a} (holding “Quote”); {b}."), 0),
+        (format!("“Quote,” {a}, but not {b}."), 0),
+        (format!("{a}. It said:\n\n    Quote.\n\n{b}."), 1),
+        (format!("{a}. It said this.\n\n> Quote.\n\n{b}."), 1),
+    ] {
+        let counts = Vec::from_iter(read(&draft).citations.iter().map(|it| it.quotations.len()));
+        assert_eq!(counts, [1 - owner, owner], "{draft}");
+    }
+    assert_eq!(outline(&format!("He said “Quote.” That was all. {a}.")), [format!("{a} = 1 U.S. 1")]);
+    assert_eq!(
+        outline("“Quote.” A v. B, 1 U.S. 1, 3, 5 S. Ct. 7, 9 (1790)."),
+        ["A v. B, 1 U.S. 1, 3 = 1 U.S. 1 <Quote.>", "5 S. Ct. 7, 9 (1790) = 5 S. Ct. 7 <Quote.>"]
+    );
+}
+
+#[test]
+fn layout_makes_no_difference() {
+    for draft in [
+        "\"The rule applies to every officer.\" *Harlow v. Venn*, 512 U.S. 100, 101 (1994).",
+        "“The rule ap-\nplies to every offi\ncer.” _Harlow_ v. _Venn_, 512\r\nU. S. 100, 101\n(1994).",
+        "“The rule applies *57 to every officer.” Harlow v. Venn, 512 U.S. *58 100, 101 (1994).",
+        " 1  “The rule applies\n 2  to every officer.” Harlow\n 3  v. Venn, 512 U.S.\n 4  100, 101 (1994).\n",
+    ] {
+        assert_eq!(quoted_in(draft).is_pin_right, Some(true), "{draft}");
+        assert_eq!(
+            resolved(draft, &[("Harlow v. Venn", "512 U.S. 100")]),
+            Resolved::Named(vec![0]),
+            "{draft}"
+        );
+        assert_eq!(resolved(draft, &[("Stahl v. Venn", "512 U.S. 100")]), Resolved::Misnamed(0), "{draft}");
+    }
+}
+
+#[test]
+fn brackets_and_ellipses_are_read_as_lawyers_use_them() {
+    for words in [
+        "[t]he rule applies to every officer",
+        "rule appl[y] to every officer",
+        "[Qualified immunity] applies to every officer[] who act[ed] in good faith",
+        "The rule applies to [a sheriff] who acts in good faith",
+        "The rule applies . . . and it protects the public too.",
+        "The rule applies to every officer … It is an old rule",
+        "An officer is not liable [sic] for a noncustodial search",
+        "the State’s burden is $1500, or 1.5 percent of the whole. We are not able",
+        "is [not] liable for",
+    ] {
+        assert!(is_found(words), "{words}");
+    }
+    let omitting = "it protects the public too. It is an old rule";
+    assert!(!is_found(omitting));
+    for remark in ["citations omitted", "cleaned up"] {
+        assert!(quoted_in(&format!("“{omitting}.” {CITE} (1994) ({remark}).")).is_found);
+        assert!(
+            !quoted_in(&format!("“The rule applies to every officer, and it protects.” {CITE} ({remark})."))
+                .is_found
+        );
+    }
+}
+
+#[test]
+fn any_other_change_is_not_found() {
+    for words in [
+        "The rule applies to any officer",
+        "The rule applies to every officers",
+        "The rule applies to officer who acts",
+        "The rule applies to every police officer",
+        "An officer is liable for",
+        "An officer is . . . liable for",
+        "An officer is [] liable for",
+        "The rule [never] applies to every officer",
+        "It is [not] an old rule",
+        "It is an old rule, and a[n] [un]constitutional one",
+        "custodial search. The State's burden",
+        "We are notable to say more",
+        "The States burden is",
+        "burden is $15,000",
+        "or 15 percent of the whole",
+        "ule applies to every offic",
+        "[s]he rule applies to every officer",
+        "It is an old rule . . . The rule applies",
+        "The judgment is affirmed . . . No officer should escape",
+        "[Nobody may ever search] a [car]",
+    ] {
+        assert!(!is_found(words), "{words}");
+    }
+    let nearest =
+        quoted_in(&format!("“The rule applies to any officer who acts in good faith.” {CITE}.")).source;
+    assert!(OPINION[nearest.unwrap()].contains("applies to every officer who acts in good"));
+}
+
+#[test]
+fn a_page_is_judged_only_where_both_are_known() {
+    let judged = |words: &str, cite: &str| {
+        let found = quoted_in(&format!("“{words}” Harlow v. Venn, {cite}."));
+        (found.pages.map(|it| it.join("-")).unwrap_or_default(), found.is_pin_right, found.part)
+    };
+    let (rule, majority) = ("The rule applies", Some(Part::Majority));
+    assert_eq!(judged(rule, "512 U.S. 100, 101"), ("101-101".into(), Some(true), majority));
+    assert_eq!(judged(rule, "512 U.S. 100, 102-03"), ("101-101".into(), Some(false), majority));
+    assert_eq!(judged(rule, "512 U.S. 100"), ("101-101".into(), None, majority));
+    assert_eq!(judged(rule, "114 S. Ct. 2000, 2001"), (String::new(), None, majority));
+    assert_eq!(judged("it protects the public", "512 U.S. 100, 101-02").0, "101-102");
+    assert_eq!(judged("No officer should escape", "512 U.S. 100, 103").2, Some(Part::Dissent));
+    assert_eq!(judged("has since been raised", "512 U.S. 100, 100 n.1"), (String::new(), None, majority));
+
+    let opinion = Opinion::new(OPINION, &["512 U.S. 100"]);
+    for (page, expected) in [(99, Some(false)), (104, Some(true)), (105, None), (140, Some(false))] {
+        let pin = read(&format!("{CITE}, {page}.")).citations.remove(0).pin.unwrap();
+        assert_eq!(opinion.has_pages("512 U.S. 100", &pin), expected, "{page}");
+    }
+}
+
+#[test]
+fn a_name_may_be_shortened_but_not_changed() {
+    let fits = |name: &str, title| {
+        resolved(&format!("It is so. {name}, 1 U.S. 1."), &[(title, "1 U.S. 1")]) == Resolved::Named(vec![0])
+    };
+    for (name, title) in [
+        ("Bell Atl. Corp. v. Twombly", "Bell Atlantic Corporation v. Twombly"),
+        (
+            "Board of Comm'rs, Wabaunsee Cty. v. Umbehr",
+            "Board of County Commissioners, Wabaunsee County v. Umbehr",
+        ),
+        ("Continental T. V., Inc. v. GTE Sylvania Inc.", "Continental TV, Inc. v. GTE Sylvania Inc."),
+        (
+            "NLRB v. Jones & Laughlin Steel Corp.",
+            "National Labor Relations Board v. Jones & Laughlin Steel Corp.",
+        ),
+        ("Accordingly, City of Chicago v. Morales", "Chicago v. Morales"),
+        ("MIRANDA V. ARIZONA", "Miranda v. Arizona"),
+        ("In re Gault", "In Re Gault"),
+        ("Miranda", "Miranda v. Arizona"),
+    ] {
+        assert!(fits(name, title), "{name}");
+    }
+    for (name, title) in [
+        ("Smith v. Arizona", "Miranda v. Arizona"),
+        ("smith v. jones", "Miranda v. Arizona"),
+        ("Arizona v. Miranda", "Miranda v. Arizona"),
+        ("Bank v. State", "Miranda v. Arizona"),
+        ("Smith", "Miranda v. Arizona"),
+        ("The Widget Cases", "Miranda v. Arizona"),
+        ("Smith v. Jones, supra", "Miranda v. Arizona"),
+        ("Smith v. Jones, No. 759", "Miranda v. Arizona"),
+        ("Johnston v. Zerbst", "Johnson v. Zerbst"),
+        ("In re Winship", "In re Gault"),
+        ("Smith v. United States", "B. & O. R. Co. v. United States"),
+        ("New York v. Sullivan", "New York Times Co. v. Sullivan"),
+        ("Acme Widget Co. v. Ohio", "Acme Gadget Co. v. Ohio"),
+        ("Smith v. Bank of Alabama at Mobile", "Matheson v. Bank of Alabama at Mobile"),
+        ("Smith v. Jones", ""),
+    ] {
+        assert!(!fits(name, title), "{name}");
+    }
+    let miranda = [("Miranda v. Arizona", "384 U.S. 436")];
+    for draft in [
+        "In Smith v. Jones, the Court required warnings. 384 U.S. 436, 444 (1966).",
+        "Smith v. Jones (1966) 384 U.S. 436.",
+        "Smith v. Jones, 384 U.S. 436 (1966). It is so. Id. at 444.",
+        "Miranda v. Arizona, 384 U.S. 436 (1966). See Smith, 384 U.S. at 444.",
+    ] {
+        assert_eq!(resolved(draft, &miranda), Resolved::Misnamed(0), "{draft}");
+    }
+}
+
+#[test]
+fn a_short_form_alone_means_the_case_that_has_its_page() {
+    let volume = [("Miranda v. Arizona", "384 U.S. 436"), ("Schmerber v. California", "384 U.S. 757")];
+    assert_eq!(resolved("See Miranda, 384 U.S. at 444.", &volume), Resolved::Named(vec![0]));
+    assert_eq!(resolved("See Miranda, 384 U.S. at 761.", &volume), Resolved::Misnamed(1));
+    assert_eq!(resolved("See 384 U.S. at 761.", &volume), Resolved::IfPaged(1));
+    assert_eq!(resolved("See Miranda, 384 U.S. at 12.", &volume), Resolved::Unknown);
+    assert_eq!(
+        read("See Roe v. Wade, supra, at 153; Tribe, supra, at 4.").citations[0].target,
+        Target::Unknown
+    );
+}
+
+#[test]
+fn every_citation_of_a_long_draft_is_read_up_to_the_limit() {
+    let draft = |count| {
+        String::from_iter((1..=count).map(|page| format!("It is so. Doe v. Roe, 5 U.S. {page} (1803). ")))
+    };
+    let pages = read(&draft(2000)).citations.into_iter().map(|it| it.text);
+    assert!(pages.eq((1..=2000).map(|page| format!("5 U.S. {page}"))));
+    assert!(Draft::read(&draft(2001), 2000).is_err());
+}
+
+#[test]
+fn a_search_that_would_not_end_is_refused() {
+    let draft = read(&format!("“{}” {CITE}.", "a . . . ".repeat(2000)));
+    let text = "a ".repeat(200_000);
+    assert!(Opinion::new(&text, &[]).find(&draft.citations[0].quotations[0], "512 U.S. 100", None).is_err());
+}
+
+const PIECES: &[&str] = &[
+    "Harlow",
+    "v.",
+    "V.",
+    "Venn",
+    ",",
+    ".",
+    ";",
+    ":",
+    "512 U.S. 100",
+    "512 U.S. at",
+    "5 U.S. (1 Cranch)",
+    "101",
+    "at",
+    "Id.",
+    "Ibid.",
+    "supra",
+    "See",
+    "In re",
+    "No.",
+    "App.",
+    "(",
+    ")",
+    "(1994)",
+    "(cleaned up)",
+    "[",
+    "]",
+    "\"",
+    "“",
+    "”",
+    "'",
+    ". . .",
+    "*",
+    "*102",
+    "_",
+    ">",
+    "-",
+    "—",
+    "\u{ad}",
+    "é",
+    "合",
+    "§",
+    "¶",
+    "\n",
+    "\n\n",
+    "\t",
+    "\x0c",
+    "&",
+    "n.",
+    "The rule applies",
+    "to",
+    "not",
+    "the",
+    "$",
+    "%",
+    "aff'd",
+    "\u{301}",
+    "ǅ",
+    "4294967295",
+];
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn any_draft_gives_places_within_it(pieces in prop::collection::vec((prop::sample::select(PIECES), prop::bool::weighted(0.7)), 0..40)) {
+        let draft = String::from_iter(pieces.iter().flat_map(|&(piece, is_spaced)| [piece, if is_spaced { " " } else { "" }]));
+        let is_within = |place: &std::ops::Range<u32>| !place.is_empty() && place.end as usize <= draft.chars().count();
+        let Draft { citations, unchecked } = read(&draft);
+        prop_assert!(unchecked.iter().all(|it| is_within(&it.0)));
+        prop_assert!(citations.is_sorted_by_key(|it| it.place.start));
+        let quoting = read(&format!("It said:\n\n> {draft}\n\n{CITE}, 101 (cleaned up)."));
+        for citation in &citations {
+            prop_assert!(is_within(&citation.place) && citation.quotations.iter().all(|it| is_within(&it.place)));
+        }
+        for citation in citations.iter().chain(&quoting.citations) {
+            for (quotation, text) in citation.quotations.iter().flat_map(|it| [(it, OPINION), (it, &*draft)]) {
+                let found = Opinion::new(text, &["512 U.S. 100"]).find(quotation, &citation.text, citation.pin.as_ref());
+                prop_assert!(found.unwrap().source.is_none_or(|bytes| text.get(bytes).is_some()));
+            }
+        }
+    }
+}
