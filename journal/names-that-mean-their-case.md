@@ -57,6 +57,18 @@ Real titles with `&` or `and` were then pasted in eight forms, and counted again
 
 Of 491 titles as they stand, 7 still match their scattered words, and 21 in lower case, where nothing shows the end of a caption. In 13, an `&` or a quote makes an operator query, as in `Furst & Thomas v. Brewster`, which has the shape of `Miranda & Terry v. Ohio`.
 
+The 188 such titles of another 2,000 opinions then had 10 that matched their scattered words.
+
+| Cause | Titles | Outcome |
+| --- | --- | --- |
+| A party ended at its 16th word, or at one such as `All`, and no comma came after that | 5 | Fixed. A name that is so long, or has a comma before anything but `Inc.` or the like, is a caption |
+| The `t` of `AT & T` passed for that of `don't` | 2 | Fixed |
+| `The Victory & the Plymothian` | 1 | Left: it has the shape of two subjects with an operator |
+| `Montana Right to Life Assn. v. Eddleman`, whose name begins at `Life` | 1 | Left: it has the shape of `Applying Due Process to Acme Corp. v. Doe` |
+| The misprint `John w.ga Rdner, Secretary` | 1 | Left: a word in lower case is how a subject begins |
+
+One of them then missed its own text, as `of the State of` is more links than a pattern allows in a row. A long name now also matches as it is written.
+
 ### Initials
 
 `E. I.` is one word, so the 25 single letters that might precede a party did not cover it.
@@ -64,8 +76,9 @@ Of 491 titles as they stand, 7 still match their scattered words, and 21 in lowe
 | Option | Verdict |
 | --- | --- |
 | Any one word | Not built. `United States v. Leon` would count `Ruiz-Leon` |
-| A mark for initials | Not built. Every `U.S.` would be stored twice |
-| Every pair of letters but `De`, `St` and the like, and any word where two of the party's follow | Chosen |
+| A mark for all initials | Not built. Every `U.S.` would be stored twice |
+| A mark for a capitalised word after three or more | Chosen for those, which are rare, and too many to list |
+| Every pair of letters but `De`, `St` and the like, and any word where two of the party's follow | Chosen for two |
 
 In 2,000 opinions, 38 names that some text writes with two initials went from 49 hits to 55, and 300 other names kept the same 627. The 660 more terms cost time: the median count took 36 ms for 16, in one run of two debug builds on a busy machine.
 

@@ -24,7 +24,7 @@ The two are apart because some signs have two readings. The `4` of `at 113.4 The
 
 The query goes through the same reader as a filing, and demands only marks that its own words got. So no table says what each form of query needs.
 
-Marks are stored as they were, as the positions of reserved words. Nearly all follow from a word's gap, so a gap's code can carry them. There are 26 now, so the code's table needs 32 bits for them.
+Marks are stored as they were, as the positions of reserved words. Nearly all follow from a word's gap, so a gap's code can carry them. There are 32 now, which fills the 32 bits that the code's table has for them.
 
 ## Choices that could go either way
 
@@ -84,7 +84,10 @@ Part 4, with 4,798 opinions, was then run once on that change (`ce114859`), befo
 | `§ 20-54` | 241 | 0 | 4.2% | 0 |
 
 A tester's own inputs led to two more marks. `½` is no word, so `"$5"` found `$5½`, and a section of a title of the C.F.R. passed for the United States Code's.
-Making the fraction a word would have changed scores. The mark does not say which fraction it is. With both marks, part 5 had at most 0.29% wrong and 0.40% missed in any kind, and neither among 272 hits for `§ 20-54`.
+Making the fraction a word would have changed scores. With both marks, part 5 had at most 0.29% wrong and 0.40% missed in any kind, and neither among 272 hits for `§ 20-54`.
+
+`"5½"` then still found `5¼`. Five more marks are the bits of the sign's place among the 18 that Unicode has, and only a query with such a sign reads them. One mark for each would not have fitted.
+A page mark between a number and its `$`, `dollars` or `percent` hid the unit. The reader now looks past it.
 
 Tuning showed one wrong guess: that a header ends a citation. In `Pp. 6-10.`, a header and `(b)`, phrases pass over the header, so the stop before it must be remembered.
 

@@ -111,6 +111,36 @@ fn a_name_matches_only_where_both_parties_stand_beside_a_versus() {
 }
 
 #[test]
+fn no_word_of_a_long_caption_matches_by_itself() {
+    let cases = [
+        ("Lorance v. At&t Technologies, Inc.", "Lorance v. AT&T Technologies", "technologies | inc"),
+        ("Microsoft Corp. v. AT & T CORP.", "Microsoft Corp. v. AT&T Corp.", "corp"),
+        (
+            "IBP, Inc. v. Alvarez, Individually and on Behalf of All Others Similarly Situated",
+            "IBP, Inc. v. Alvarez",
+            "others similarly situated",
+        ),
+        (
+            "Ex Parte in the Matter of Ransom v. The Mayor, Aldermen, and Commonalty",
+            "Ransom v. Mayor, Aldermen, and Commonalty",
+            "ex",
+        ),
+        (
+            "Van Ness v. Washington and the Board of Common Council of the City of Washington and the United States of America",
+            "Van Ness v. Washington and the Board of Common Council of the City of Washington and the United States",
+            "states | america",
+        ),
+        (
+            "Public Service Commission of the State of New York v. United States",
+            "Public Service Commission of the State of New York v. United States",
+            "Public Service Commission of the State of Ohio v. United States",
+        ),
+        ("Does Acme, Inc. v. Doe Apply To Juveniles", "Acme, Inc. v. Doe | juveniles", "acme"),
+    ];
+    assert_matches(&cases, false);
+}
+
+#[test]
 fn initials_may_stand_before_the_second_party() {
     let cases = [
         (
@@ -131,6 +161,12 @@ fn initials_may_stand_before_the_second_party() {
         ),
         ("Pink v. Highway Express", "Pink v. A.A.A. Highway Express", "Pink v. Interstate Highway Patrol"),
         ("Doe v. Mechling Co.", "Doe v. A.L. Mechling Co.", "Doe v. Ohio. Mechling said"),
+        (
+            "Doe v. Stuart",
+            "Doe v. J.E.B. Stuart | Doe v. A.B.C.D. STUART",
+            "Doe v. Ohio. Stuart | Doe v. Ruiz-Stuart",
+        ),
+        ("In re Stuart", "In re J.E.B. Stuart", "In re Ohio and J.E.B. Stuart"),
         ("In re Linahan", "In re J.P. Linahan, Inc.", "J.P. Linahan, Inc."),
         ("United States v. Leon", "U.S. v. A.B. Leon", "U.S. v. De Leon | U.S. v. Ruiz-Leon"),
         ("United States v. Nixon", "United States v. Richard M. Nixon", "United States v. Mitchell. Nixon"),

@@ -107,7 +107,7 @@ fn digest_of_drawn_texts() -> u64 {
 /// Once they are released, any change to them takes a new level.
 #[test]
 fn the_rules_read_as_they_always_have() {
-    assert_eq!(digest_of_drawn_texts(), 3_407_884_708_540_052_040);
+    assert_eq!(digest_of_drawn_texts(), 775_035_635_883_470_373);
 }
 
 #[test]

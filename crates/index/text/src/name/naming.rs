@@ -117,7 +117,11 @@ fn party_length<'a>(text: &str, side: impl Iterator<Item = (&'a Spoken<'a>, bool
         word.is_small() || (!word.is_empty_word(text) && (word.has_capital() || !side[nearest].has_capital()))
     };
     let is_initial = |word: &&&Spoken<'_>| {
-        (word.raw.len() == 1 || word.raw == "No") && text[word.place.end..].starts_with('.')
+        let rest = &text[word.place.end..];
+        // So are the halves of `AT & T`.
+        let is_by_ampersand = word.gap.trim() == "&" || rest.trim_start().starts_with('&');
+        ((word.raw.len() == 1 || word.raw == "No") && rest.starts_with('.'))
+            || (word.raw.len() <= 2 && is_by_ampersand && (word.has_capital() || word.gap == "&"))
     };
     let further = side[nearest + 1..]
         .iter()

@@ -12,6 +12,8 @@ use crate::{
 
 /// A number after one of these also finds its parts: `Rule 14` finds `Rule 14.1`, and `29 C.F.R. 1604` finds `1604.11`.
 const WITH_PARTS: &[&str] = &["rule", "rules", "r", "cfr", "part", "pt"];
+const FRACTION_BITS: [Mark; 5] =
+    [Mark::Fraction1, Mark::Fraction2, Mark::Fraction4, Mark::Fraction8, Mark::Fraction16];
 
 /// Whether the word is a number that other digits could make another. `2000e` is one only as a section.
 fn is_whole_number(word: &Written<'_>) -> bool {
@@ -58,10 +60,12 @@ pub(super) fn demand(query: &str, words: &[Written<'_>], at: usize) -> Demand {
         (Mark::Sentence, is_note),
         (Mark::Fractional, word.is_number() && !own(Mark::Fractional) && !own(Mark::Enclosed)),
     ];
-    Demand {
-        has,
-        lacks: forbidden.into_iter().fold(Marks::NONE, |all, (mark, is)| all | Marks::when(is, mark)),
-    }
+    let lacks = forbidden.into_iter().fold(Marks::NONE, |all, (mark, is)| all | Marks::when(is, mark));
+    let bits = FRACTION_BITS.into_iter().filter(|_| own(Mark::Fractional));
+    bits.fold(Demand { has, lacks }, |demand, bit| Demand {
+        has: demand.has | Marks::when(own(bit), bit),
+        lacks: demand.lacks | Marks::when(!own(bit), bit),
+    })
 }
 
 /// Whether the phrase's last word ends a number, which must end there in the text too.

@@ -14,7 +14,7 @@ use super::{
     Mark, Marks,
     lines::{is_line_end, leading_digits},
     lists::{DASHES, follows_federal_code, leading, word_end},
-    pages::starred_end,
+    pages::{page_mark_end, starred_end},
 };
 
 /// No number with its commas and its point is longer.
@@ -38,6 +38,8 @@ pub(super) struct Joints {
     /// The last run of asides, and whether it follows a number and a stop, as the header does in `Pp. 6-10. Syllabus (b)`.
     asides: Range<usize>,
     are_asides_apart: bool,
+    /// As in `$ *12 1,000`.
+    do_asides_follow_dollar_sign: bool,
     /// The number of the last footnote that was called in brackets.
     last_call: Option<u16>,
     /// A dash and a letter follow the last word, as in `384-b`, so the next word has marks however ordinary it looks.
@@ -72,9 +74,19 @@ fn is_label(word: &str) -> bool {
     word.len() <= 3 || (word.len() <= 6 && word.bytes().all(|byte| b"ivxl".contains(&(byte | 0x20))))
 }
 
+/// What follows a number, without the page mark that may stand before its unit: the ` percent` of `5 *12 percent`.
+fn past_page_mark(rest: &str) -> &str {
+    match rest.as_bytes() {
+        [b' ' | b'\n', b'*', ..] | [b' ' | b'\n', b'[', b'*', ..] => {
+            page_mark_end(rest, 1).map_or(rest, |end| &rest[end..])
+        }
+        _ => rest,
+    }
+}
+
 /// Whether `rest`, which follows a number, makes it a percentage.
 fn is_percent(rest: &str) -> bool {
-    let rest = rest.strip_prefix(".00").unwrap_or(rest);
+    let rest = past_page_mark(rest.strip_prefix(".00").unwrap_or(rest));
     match rest.as_bytes() {
         [b'%', ..] | [b' ', b'%', ..] => true,
         [b' ' | b'\n' | b'\r' | b'-', b'p' | b'P' | b'\n', ..] => {
@@ -93,13 +105,12 @@ fn is_before_dollars(text: &str, start: usize) -> bool {
     let bytes = &text.as_bytes()[start..];
     let is_in_number = |byte: &&u8| byte.is_ascii_digit() || matches!(byte, b',' | b'.');
     let length = bytes.iter().take(MAX_NUMBER_BYTES).take_while(is_in_number).count();
-    if !matches!(
-        bytes[length - 1..],
-        [b'0'..=b'9', b' ' | b'\n' | b'-', b'd' | b'D' | b'm' | b'b' | b't', ..]
-    ) {
+    let rest = past_page_mark(&text[start + length..]);
+    let may_be_unit = matches!(rest.as_bytes(), [b' ' | b'\n' | b'-', b'd' | b'D' | b'm' | b'b' | b't', ..]);
+    if !may_be_unit || !bytes[length - 1].is_ascii_digit() {
         return false;
     }
-    let next = start + length + 1;
+    let next = text.len() - rest.len() + 1;
     let scaled = word_end(text, next, SCALES).filter(|&end| text[end..].starts_with([' ', '\n']));
     word_end(text, scaled.map_or(next, |end| end + 1), &["dollars", "dollar"]).is_some()
 }
@@ -155,6 +166,8 @@ impl Joints {
             && text[previous.end..].starts_with(['.', ',', ';']);
         if self.asides.end != previous.end || previous.is_empty() {
             (self.asides.start, self.are_asides_apart) = (word.start, follows_stop);
+            let gap = text.get(previous.end..word.start).unwrap_or_default();
+            self.do_asides_follow_dollar_sign = gap.contains('$');
         }
         self.asides.end = word.end;
     }
@@ -189,14 +202,14 @@ impl Joints {
             }
         }
         if is_number {
-            let is_fractional = text[word.end..].starts_with(|next| matches!(next, '¼'..='¾' | '⅐'..='⅞'));
-            own = own
-                | of_amount(text, previous, gap, word, own)
-                | Marks::when(is_fractional, Mark::Fractional);
+            own = own | of_amount(text, previous, gap, word, own) | Marks::of_fraction(&text[word.end..]);
+            let follows_asides = self.asides.end == previous.end && !marks.has(Mark::Aside);
+            let awaits_sum = follows_asides && self.do_asides_follow_dollar_sign && !gap.contains([',', ';']);
+            own = own | Marks::when(awaits_sum, Mark::Money);
         }
         // A footnote's number continues nothing, but a header has numbers of its own.
         if marks.has(Mark::Aside) && self.asides.start == word.start {
-            own = own.without(Mark::Continues);
+            own = own.without(Mark::Continues).without(Mark::Money);
         }
         let goes_on = own.has(Mark::Continues);
         if in_section && (goes_on || own.has(Mark::Enclosed)) {

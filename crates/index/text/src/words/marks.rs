@@ -57,7 +57,19 @@ pub enum Mark {
     Regulation,
     /// It is a number before a fraction's sign, as in `5½`. The sign is no word.
     Fractional,
+    /// These say which sign that is. They are the bits of its place in [`FRACTIONS`].
+    Fraction1,
+    Fraction2,
+    Fraction4,
+    Fraction8,
+    Fraction16,
+    /// It is capitalised, and follows three or more unspaced initials, as in `J.E.B. Stuart`.
+    AfterInitials,
 }
+
+/// The commonest is first, since it needs no mark but [`Mark::Fractional`].
+const FRACTIONS: [char; 18] =
+    ['½', '¼', '¾', '⅓', '⅔', '⅛', '⅜', '⅝', '⅞', '⅕', '⅖', '⅗', '⅘', '⅙', '⅚', '⅐', '⅑', '⅒'];
 
 /// A list whose later members leave out what they share with the first. Each belongs to the nearest first one before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +91,7 @@ impl List {
 }
 
 impl Mark {
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 32] = [
         Self::Sentence,
         Self::Paragraph,
         Self::Aside,
@@ -106,6 +118,12 @@ impl Mark {
         Self::Title,
         Self::Regulation,
         Self::Fractional,
+        Self::Fraction1,
+        Self::Fraction2,
+        Self::Fraction4,
+        Self::Fraction8,
+        Self::Fraction16,
+        Self::AfterInitials,
     ];
 }
 
@@ -152,6 +170,16 @@ impl Marks {
             let mark = *Mark::ALL.get(left.trailing_zeros() as usize)?;
             left &= left - 1;
             Some(mark)
+        })
+    }
+
+    /// Those of a number that `rest` follows, if that begins with a fraction's sign.
+    #[inline]
+    pub(super) fn of_fraction(rest: &str) -> Self {
+        let sign = rest.chars().next().filter(|sign| !sign.is_ascii());
+        let place = sign.and_then(|sign| FRACTIONS.iter().position(|&it| it == sign));
+        place.map_or(Self::NONE, |place| {
+            Self::of(Mark::Fractional) | Self((place as u32) << Mark::Fraction1 as u8)
         })
     }
 

@@ -106,7 +106,10 @@ impl<'a> Reader<'a> {
             _ if self.is_plain_page(previous.0) => Marks::NONE,
             _ => self.marks_after(previous),
         };
-        Some((self.current(plain), marks))
+        let follows_initials = matches!(bytes[previous.0..previous.1], [.., b'.', _, b'.', b'A'..=b'Z'])
+            && bytes[start].is_ascii_uppercase()
+            && bytes.get(previous.1..start).is_some_and(|gap| gap.trim_ascii_end() == b".");
+        Some((self.current(plain), marks | Marks::when(follows_initials, Mark::AfterInitials)))
     }
 
     /// Whether the word last read is the page of `at 113` or `U.S. 113`. The word before it starts at `previous`.

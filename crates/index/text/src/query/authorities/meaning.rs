@@ -13,12 +13,16 @@ use super::{
 };
 use crate::{
     Condition, Pattern, Query, Syntax, TermId,
-    name::Spoken,
+    name::{COMPANY_ENDINGS, Spoken},
     query::{lexer::Token, reading, sentence, terms::Terms, written_words},
 };
 
 /// From the first telling word of a name's second party to the volume of its citation.
 const WORDS_TO_CITATION: u32 = 6;
+/// Only a longer one can have three links in a row, as `Commission of the State of Ohio v. Doe` does.
+const MOST_WORDS_IN_A_SHORT_NAME: usize = 6;
+/// A longer one is a pasted caption.
+const MOST_WORDS_IN_A_NAME: usize = 16;
 /// The words in lower case that a caption may have between its capitalised ones, or at its end.
 const CAPTION_LINKS: &str =
     "a al an and ante as at by et etc for her his in of on post supra the through to ux";
@@ -84,6 +88,15 @@ impl Meaning {
         let mut meant = Query { binds: others.is_empty(), ..query.clone() };
         let mut patterns = NamePatterns::new(&mut meant.terms);
         items.extend(names.iter().map(|name| Condition::Has(patterns.name(name, false))));
+        // Those patterns allow few words between a party's telling ones, so a long name may not fit its own.
+        for name in names {
+            let own = Vec::from_iter(
+                words.iter().filter(|it| name.place.contains(&it.place.start)).map(|it| &*it.text),
+            );
+            if own.len() > MOST_WORDS_IN_A_SHORT_NAME {
+                items.push(Condition::Has(patterns.any_of(&[own.join(" ")])));
+            }
+        }
         for same_case in references.chunk_by(|one, next| one.name == next.name) {
             items.extend(named_without_citation(same_case, &mut patterns));
         }
@@ -120,22 +133,26 @@ fn is_caption(text: &str, tokens: &[(usize, Token)]) -> bool {
 }
 
 /// How many of the words beside a name, from the nearest on, go on with its caption: `, Individually and as Trustee`.
-/// Each comes with the signs between it and the nearer ones.
-fn caption_length<'a>(side: impl Iterator<Item = (&'a Spoken<'a>, &'a str)>) -> usize {
+/// Each comes with the signs between it and the nearer ones. Only a comma among them shows a caption, unless the name `is_one`.
+fn caption_length<'a>(side: impl Iterator<Item = (&'a Spoken<'a>, &'a str)>, is_one: bool) -> usize {
     let is_link = |word: &Spoken<'_>| CAPTION_LINKS.split(' ').any(|link| link == word.text);
     let goes_on = |(word, gap): &(&Spoken<'_>, &str)| {
         (word.has_capital() || is_link(word)) && !gap.contains([';', ':', '?', '('])
     };
     let run = Vec::from_iter(side.take_while(goes_on));
-    if run.iter().any(|(_, gap)| gap.contains(',')) { run.len() } else { 0 }
+    if is_one || run.iter().any(|(_, gap)| gap.contains(',')) { run.len() } else { 0 }
 }
 
 /// The name's place, with the rest of its caption and a short form's `supra, at 444`.
 fn widened(text: &str, words: &[Spoken<'_>], name: &Range<usize>) -> Range<usize> {
     let [first, end] = [name.start, name.end].map(|at| words.partition_point(|word| word.place.start < at));
     let gap = |pair: &[Spoken<'_>]| text.get(pair[0].place.end..pair[1].place.start).unwrap_or_default();
-    let before = caption_length(words[..=first].windows(2).rev().map(|pair| (&pair[0], gap(pair))));
-    let after = caption_length(words[end - 1..].windows(2).map(|pair| (&pair[1], gap(pair))));
+    let has_role =
+        |pair: &[Spoken<'_>]| gap(pair).contains(',') && !COMPANY_ENDINGS.contains(&&*pair[1].text);
+    let is_caption = end - first > MOST_WORDS_IN_A_NAME || words[first..end].windows(2).any(has_role);
+    let before =
+        caption_length(words[..=first].windows(2).rev().map(|pair| (&pair[0], gap(pair))), is_caption);
+    let after = caption_length(words[end - 1..].windows(2).map(|pair| (&pair[1], gap(pair))), is_caption);
     words[first - before].place.start..name.end.max(words[end - 1 + after].place.end)
 }
 

@@ -6,7 +6,7 @@
 use foldhash::HashMap;
 
 use crate::{
-    Connector, Mark, Naming, Pattern, Reach, Slot, Term, TermId,
+    Connector, Demand, Mark, Marks, Naming, Pattern, Reach, Slot, Term, TermId,
     citations::VERSUS,
     name::{COMPANY_ENDINGS, Form, Kind, Party, PartyWord, spellings_of},
 };
@@ -137,7 +137,7 @@ impl<'t> NamePatterns<'t> {
         all
     }
 
-    /// What shows who a party is after any one word: `M. Nixon` after `Richard`, or `Highway Express` after `A.A.A.`
+    /// What shows who a party is after any one word: `M. Nixon` after `Richard`, or `Highway Express` after `Acme`.
     fn openings(&mut self, party: &Party) -> Vec<Pattern> {
         let (first, next) = (&party.words[0], party.words.get(1));
         let kinds = [first.kind, next.unwrap_or(first).kind];
@@ -152,6 +152,16 @@ impl<'t> NamePatterns<'t> {
             None => party.is_company.then(|| self.slot(COMPANY_ENDINGS, true)),
         };
         after_initial.into_iter().chain(next.map(|next| vec![own, next])).map(Pattern::Spelled).collect()
+    }
+
+    /// The party's first word, where three or more initials stand before it. They are too many to list.
+    fn after_initials(&mut self, party: &Party) -> Option<Pattern> {
+        let first = party.words.first().filter(|word| word.kind == Kind::Telling)?;
+        let demands = vec![Demand { has: Marks::of(Mark::AfterInitials), lacks: Marks::NONE }];
+        let each = first.spellings.iter().map(|spelling| {
+            Pattern::Spelled(vec![Slot { demands: demands.clone(), ..self.slot(&[spelling], true) }])
+        });
+        Some(Pattern::Either(each.collect()))
     }
 
     fn telling_words(&mut self, party: &Party) -> Option<Pattern> {
@@ -171,6 +181,9 @@ impl<'t> NamePatterns<'t> {
                 let led = self.party(party, false, true).into_iter();
                 let mut all =
                     Vec::from_iter(led.map(|slots| Pattern::Spelled([vec![lead.clone()], slots].concat())));
+                if let Some(own) = self.after_initials(party) {
+                    all.push(Pattern::Chain(vec![Pattern::Spelled(vec![lead]), own], vec![within(2, true)]));
+                }
                 if let Some(telling) = self.telling_words(party) {
                     let (sides, connector) = match is_in_title {
                         true => (vec![self.any_of(MATTERS), telling], within(WORDS_TO_VERSUS_IN_TITLE, true)),
@@ -196,7 +209,8 @@ impl<'t> NamePatterns<'t> {
         };
         let sides = vec![firsts.clone(), seconds_after(std::slice::from_ref(&versus))];
         let mut all = vec![Pattern::Chain(sides, vec![within(1, true)])];
-        let openings = self.openings(second);
+        let mut openings = self.openings(second);
+        openings.extend(self.after_initials(second));
         if !openings.is_empty() {
             let sides = vec![firsts, self.any_of(VERSUS), Pattern::Either(openings)];
             all.push(Pattern::Chain(sides, vec![within(1, true), within(2, true)]));
