@@ -1,4 +1,4 @@
-"""Checks that need to know when a zone was away or a split ran, as faults.py noted in `events.jsonl`."""
+"""Checks that need to know of lost zones, splits and upgrades, as faults.py noted in `events.jsonl`."""
 
 import itertools
 from collections.abc import Iterable, Iterator
@@ -18,11 +18,17 @@ ACROSS_A_SPLIT = {
     "since.complete": "split.since",
 }
 
+ACROSS_AN_UPGRADE = {"citable.hits": "upgrade.receipt", "since.complete": "upgrade.since"}
+SEARCHES = ("search", "page", "since")
+
 
 class Events:
     def __init__(self, events: list[Json], records: list[Json]) -> None:
         self.outages = [event for event in events if event["kind"] == "zone"]
         self.splits = [event for event in events if event["kind"] == "split"]
+        self.upgrades = [event for event in events if event["kind"] == "upgrade"]
+        self.calms = [event for event in events if event["kind"] == "calm"]
+        self.searches = [record for record in records if record["kind"] in SEARCHES]
         self.rounds = [record for record in records if "canary" in record and record["status"] == 200]
         self.has_erasures = any(record["kind"] == "erase" for record in records)
 
@@ -42,16 +48,46 @@ class Events:
             yield "zones.goes_on", pause <= LONGEST_PAUSE_SECONDS, (pause, outage)
         for split in self.splits:
             yield "split.ends", split["partitions"] == split["wanted"], split
+        for it in self.upgrades:
+            before, mixed = it["levels"]
+            yield "upgrade.waits", it["is_refused"] and it["versions"] == 2 and before == mixed, it
+            yield "upgrade.ends", it["level"] == before + 1, it
+        for calm in self.calms:
+            for search in self.searches:
+                if calm["start"] < search["start"] and search["end"] < calm["until"]:
+                    yield "upgrade.answered", not is_missed(search, calm["stops"]), search
+
+    def ends_cursor(self, previous: Json, record: Json) -> bool:
+        """Whether the rules may have changed between a list's pages."""
+        return any(previous["start"] < it["end"] and it["start"] < record["end"] for it in self.upgrades)
 
     def across(self, origin: Json, record: Json, verdicts: Iterable[Verdict]) -> Iterator[Verdict]:
         spans = any(origin["end"] < s["start"] and s["end"] < record["start"] for s in self.splits)
+        is_upgraded = any(origin["end"] < it["start"] and it["end"] < record["start"] for it in self.upgrades)
         for name, passed, evidence in verdicts:
+            if is_upgraded and name in ACROSS_AN_UPGRADE:
+                yield ACROSS_AN_UPGRADE[name], passed, evidence
             yield name, passed, evidence
             if spans and name in ACROSS_A_SPLIT:
                 yield ACROSS_A_SPLIT[name], passed, evidence
 
     def needed(self) -> tuple[str, ...]:
+        of_upgrades = ("upgrade.answered", "upgrade.receipt") if self.upgrades else ()
+        return of_upgrades + self.needed_of_splits()
+
+    def needed_of_splits(self) -> tuple[str, ...]:
         if not self.splits:
             return ()
         # An erasure ends the holds, and their cursors with them.
         return ("split.receipt", "split.since") if self.has_erasures else tuple(ACROSS_A_SPLIT.values())
+
+
+def is_missed(search: Json, stops: list[Json]) -> bool:
+    """A load balancer sends nothing to a gateway that is stopped. Staleness and expiry are judged apart."""
+    if any(
+        it["url"] == search["url"] and it["start"] < search["end"] and search["start"] < it["end"]
+        for it in stops
+    ):
+        return False
+    code = search["answer"].get("error", {}).get("code") if isinstance(search["answer"], dict) else "none"
+    return search["status"] != 200 and code not in ("too_stale", "view_expired")

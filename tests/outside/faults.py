@@ -19,6 +19,7 @@ from judge import judge
 from nodes import PORTS, STATUS_SECONDS, Cluster, Layout, Node
 from splits import SPLIT_FAULTS, split
 from traces import scan
+from upgrades import UPGRADE_FAULTS, upgrade
 from zones import ZONE_FAULTS, lose_zone
 
 # Enough that a search soon reads one, and few enough that most reads before it are sound.
@@ -69,6 +70,9 @@ class Ordeal(Cluster):
         if fault in ZONE_FAULTS + SPLIT_FAULTS:
             (lose_zone if fault in ZONE_FAULTS else split)(self, fault)
             self.recover()
+            return
+        if fault in UPGRADE_FAULTS:
+            upgrade(self, fault)
             return
         if fault in ("clone", "swap", "renew_logs", "rekey"):
             self.note(fault, "")
@@ -141,6 +145,7 @@ class Ordeal(Cluster):
         folder = self.folder / "clone"
         shutil.copytree(original.folder, folder)
         clone = replace(original, folder=folder, options=original.options | {"listen": self.addresses[-1]})
+        clone.options.pop("health", None)
         clone.set_clock(0)
         try:
             clone.start()
@@ -274,7 +279,9 @@ def main() -> None:
     parser.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to make clocks wrong")
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", nargs="+", choices=FAULTS + ZONE_FAULTS + SPLIT_FAULTS, default=FAULTS)
+    kinds = FAULTS + ZONE_FAULTS + SPLIT_FAULTS + UPGRADE_FAULTS
+    parser.add_argument("--faults", nargs="+", choices=kinds, default=FAULTS)
+    parser.add_argument("--next-binary", type=os.path.abspath, help="the program that an upgrade goes to")
     parser.add_argument("--partitions", type=int, default=Layout.partitions)
     parser.add_argument("--shards", type=int, help="3 a partition by default; over 6 makes relay trees")
     parser.add_argument("--gateways", type=int, default=Layout.gateways)

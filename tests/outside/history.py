@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import random
+import select
 import ssl
 import threading
 import time
@@ -77,6 +78,9 @@ class Client:
         pool = self.local.__dict__
         status = UNSENT
         try:
+            # As any pool does, it drops a connection that the gateway has closed meanwhile.
+            if url in pool and (not pool[url].sock or select.select([pool[url].sock], [], [], 0)[0]):
+                pool.pop(url).close()
             if url not in pool:
                 pool[url] = self.connect(url)
             status = LOST

@@ -253,6 +253,8 @@ class Judge:
         yield "errors.code", proper and (error["code"] != "too_stale" or "stages" in error), error
         if status == 410 and record["kind"] == "receipt":
             yield "citable.hits", False, error
+        elif status == 410 and "cursor" in request and "before an upgrade" in error["message"]:
+            yield "upgrade.cursor", self.events.ends_cursor(self.numbered[record["previous"]], record), error
         elif status == 410 and "hold" in record:
             hold = self.numbered[record["hold"]]
             has_expired = record["end"] > hold["start"] + hold["request"]["ttl_seconds"]

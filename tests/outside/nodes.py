@@ -51,6 +51,8 @@ class Layout:
     # Not 127.0.0.1, where an outgoing connection may take the port of a node that is down.
     host: str = OWN_HOST
     faketime: str | None = None
+    # What an upgrade goes to.
+    next_binary: str | None = None
 
 
 @dataclass
@@ -120,6 +122,8 @@ class Cluster:
         self.nodes: list[Node] = []
         self.layout = layout
         self.counts: Counter[str] = Counter()
+        # When each gateway was away for an upgrade.
+        self.stops: list[Json] = []
         self.numbers = itertools.count()
         first = layout.first_port
         ports = range(first, first + PORTS) if first else free_ports(layout.host)
@@ -141,6 +145,8 @@ class Cluster:
         address = self.addresses.pop(0)
         options: Json = {"listen": self.addresses.pop(), "join": ",".join(self.join)}
         options["cluster-key"] = folder / "cluster.pem"
+        if self.layout.next_binary:
+            options["health"] = self.addresses.pop()
         if url:
             options |= {"http": url.removeprefix("https://"), "api-keys": folder / "keys.json"}
             options |= {"tls-cert": folder / "cert.pem", "tls-key": folder / "key.pem"}
@@ -184,9 +190,16 @@ class Cluster:
         for node in self.nodes:
             node.back_up()
 
+    def words(self, *words: str) -> list[str]:
+        return [
+            self.binary,
+            *words,
+            f"--join={','.join(self.join)}",
+            f"--cluster-key={self.folder}/cluster.pem",
+        ]
+
     def command(self, *words: str) -> subprocess.CompletedProcess[bytes]:
-        access = f"--join={','.join(self.join)}", f"--cluster-key={self.folder}/cluster.pem"
-        return subprocess.run([self.binary, *words, *access], stdin=subprocess.DEVNULL)
+        return subprocess.run(self.words(*words), stdin=subprocess.DEVNULL)
 
     def start_stopped(self, nodes: list[Node] | None = None) -> None:
         for node in nodes or self.nodes:

@@ -30,6 +30,8 @@ SCENARIOS = {
     "--faults kill cut pause split old empty zone_old cut_many kill_many",
     "split-twice": f"{SMALL} {ERASING} --partitions=1 --in-order "
     "--faults split_cancel split_without_zone old split zone_old",
+    "upgrade": f"{LARGE} --in-order --faults upgrade zone_old kill_many",
+    "proof-upgrade": f"{TINY} --in-order --faults upgrade_calm",
     "proof": f"{TINY} --in-order --faults split zone_empty",
     "proof-erasing": f"{TINY} --erase-after=10 --seconds=40 --faults kill pause",
 }
@@ -47,11 +49,11 @@ def play(name: str, place: int, options: argparse.Namespace) -> bool:
     ]
     words += [f"--first-port={options.first_port + place * PORTS}"] if options.first_port else []
     words += [f"--faketime={options.faketime}"] if options.faketime and name == "five-voters" else []
+    words += [f"--next-binary={options.next_binary}"] if "upgrade" in name else []
     steps = [[here / "faults.py", options.binary, folder, *words]]
     if name.startswith("proof"):
-        steps.append(
-            [here / "prove.py", folder / "history.jsonl.gz", *(["--only=erased"] * (name != "proof"))]
-        )
+        only = {"proof": "", "proof-erasing": "erased", "proof-upgrade": "upgrade"}[name]
+        steps.append([here / "prove.py", folder / "history.jsonl.gz", f"--only={only}"])
     began = time.monotonic()
     report = folder.with_suffix(".txt")
     with report.open("w") as file:
@@ -73,7 +75,9 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--first-port", type=int, help=f"of {PORTS} a scenario; any free ones by default")
     parser.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to make clocks wrong")
+    parser.add_argument("--next-binary", help="what the upgrades go to; without it they are left out")
     options = parser.parse_args()
+    options.only = [name for name in options.only if options.next_binary or "upgrade" not in name]
     options.folder.mkdir(parents=True)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     print(f"--seed={options.seed}", flush=True)

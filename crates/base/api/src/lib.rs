@@ -78,3 +78,6 @@ struct ByIndex<T> {
 
 #[cfg(test)]
 mod tests;
+
+/// How the refusal of a cursor begins, if an upgrade has changed the rules since its first page.
+pub const CURSOR_BEFORE_UPGRADE: &str = "`cursor` is from before an upgrade";

@@ -30,7 +30,7 @@ pub struct Status {
     /// The models that make this cluster's vectors, if it was created with any.
     #[schema(value_type = Option<RecordedModels>)]
     pub models: Option<Models>,
-    /// The number of the formats and rules that the cluster has. An upgrade raises it.
+    /// The number of the formats and rules that the cluster has. `tidemark admin upgrade finish` raises it.
     #[serde(default)]
     pub level: u8,
     /// The id that `init` gave the cluster.
@@ -169,6 +169,12 @@ pub struct NodeStatus {
     /// Null unless a shard is rebuilding the keyword files of an earlier version. It answers nothing until then.
     #[serde(default)]
     pub migration: Option<MigrationStatus>,
+    /// That of its program, when it was last heard. Null if the map's leader has not heard it, or does not answer.
+    #[serde(default)]
+    pub version: Option<String>,
+    /// The newest level that that program knows.
+    #[serde(default)]
+    pub newest_level: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

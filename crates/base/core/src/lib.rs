@@ -42,7 +42,7 @@ pub use filing_fact::FilingFact;
 pub use filter::{Between, Condition, Dates, Filter, Point, Scalar};
 pub use hashed_filter::{HashedFilter, RowHashes, ValueHash};
 pub use index::{Index, PerIndex, UnknownIndex};
-pub use level::{Formats, Level};
+pub use level::{Formats, Level, Program, Since};
 pub use lift::{Lift, Lifts};
 pub use models::{Model, Models};
 pub use numbering::{Numbering, Steps};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Commits, Index, Numbering, PerIndex, RankingHistory, Timestamp};
+use crate::{Commit, Commits, Index, Level, Numbering, PerIndex, RankingHistory, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
@@ -28,6 +28,10 @@ pub struct ReadTerms {
     pub restored_at: Commits,
     /// Only the keyword index's is used.
     pub ranking: RankingHistory,
+    /// That of the newest commit. Requests follow the keyword index's.
+    pub level: Level,
+    /// The last commit that was made under earlier rules for answers, or 0. Only the keyword index's is used.
+    pub last_earlier_commit: Commit,
 }
 
 /// What came after these times may have been lost.
@@ -75,6 +79,8 @@ impl ReadTerms {
                 .reduce(WholeThrough::earliest),
             restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
             ranking: each.keyword.ranking.clone(),
+            level: each.keyword.level,
+            last_earlier_commit: each.keyword.last_earlier_commit,
         }
     }
 

@@ -8,6 +8,7 @@ mod clock;
 mod cores;
 pub mod disk;
 mod lanes;
+mod levels;
 pub mod network;
 mod pools;
 mod reload;
@@ -23,13 +24,15 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
-use tidemark_core::Timestamp;
+use tidemark_core::{Program, Timestamp};
 use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 pub use clock::{Clock, SystemClock, VirtualClock};
 pub use disk::{Disk, File, MemoryDisk, RealDisk, Space, state_file};
 pub use lanes::{Lane, LaneLoad, lower_priority};
+use levels::Levels;
+pub use levels::Spoken;
 pub use network::{Listener, MemoryNetwork, Network, Stream, TcpNetwork};
 use pools::Lanes;
 pub use reload::reload_forever;
@@ -54,6 +57,7 @@ struct Parts {
     disk: Arc<dyn Disk>,
     network: Arc<dyn Network>,
     random: Mutex<StdRng>,
+    levels: Levels,
     /// Without lanes, jobs run inline.
     lanes: Option<Lanes>,
     /// Without these, tasks run on the runtime that starts them.
@@ -78,6 +82,7 @@ impl Env {
                 disk,
                 network: Arc::new(TcpNetwork { runtimes: runtimes.clone() }),
                 random: Mutex::new(StdRng::from_os_rng()),
+                levels: Levels::new(Program::of_this_process()),
                 lanes: Some(Lanes::new(cores.max(1))),
                 runtimes,
                 speed: None,
@@ -104,8 +109,9 @@ impl Env {
         speed: Option<Arc<Speed>>,
     ) -> Self {
         let random = Mutex::new(StdRng::seed_from_u64(seed));
+        let levels = Levels::new(Program::RELEASE);
         Self(
-            Arc::new(Parts { clock, disk, network, random, lanes: None, runtimes: None, speed }),
+            Arc::new(Parts { clock, disk, network, random, levels, lanes: None, runtimes: None, speed }),
             Arc::default(),
         )
     }
@@ -144,6 +150,8 @@ impl Env {
     /// A job whose future is dropped before it starts is skipped; one that has started runs to its end. A
     /// lane's queue is as long as the number of futures waiting on it, which callers must bound.
     pub async fn run<T: Send + 'static>(&self, lane: Lane, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let level = self.level();
+        let job = move || level.apply(job);
         match &self.0.lanes {
             Some(lanes) => lanes.run(lane, job).await,
             None => Box::pin(self.pausable(self.run_inline(lane, job))).await,
@@ -179,6 +187,9 @@ impl Env {
         F: FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     {
         if let Some(lanes) = &self.0.lanes {
+            let level = self.level();
+            let at_level = |job: F| move |stop: &dyn Fn() -> bool| level.apply(|| job(stop));
+            let jobs = jobs.into_iter().map(|(number, job)| (number, at_level(job)));
             return batch.submit(&lanes.scheduler, kind, deadline.into_std(), jobs);
         }
         for (number, job) in jobs {

@@ -14,7 +14,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_wire::{Address, Link, Refusal};
 use tokio::{
@@ -25,7 +24,7 @@ use tokio::{
 
 use crate::{
     CallError, LinkError, Node,
-    frame::{self, Arrivals, FrameReader, Header, Kind},
+    frame::{self, Arrivals, FrameReader, Header, Kind, Message},
     handshake,
     outbox::Outbox,
     ticks, ticks_in,
@@ -65,7 +64,7 @@ struct Calls {
 
 /// A reply, or a part of one.
 pub(crate) struct Received {
-    pub message: Bytes,
+    pub message: Message,
     pub is_last: bool,
 }
 
@@ -145,7 +144,7 @@ impl Pending {
     }
 
     /// Passes over any parts before the last.
-    pub async fn reply(&mut self) -> Result<Bytes, CallError> {
+    pub async fn reply(&mut self) -> Result<Message, CallError> {
         let sent = Instant::now();
         loop {
             while let Ok(received) =
@@ -213,10 +212,11 @@ impl Driver {
     ) -> Result<Infallible, LinkError> {
         loop {
             let (header, message) = frames.next().await?;
+            if header.cluster.conflicts_with(self.node.cluster_tag()) {
+                return Err(LinkError::OtherCluster);
+            }
+            self.node.hear_level(&header)?;
             match header.kind {
-                _ if header.cluster.conflicts_with(self.node.cluster_tag()) => {
-                    return Err(LinkError::OtherCluster);
-                }
                 Kind::Reply | Kind::Part => {
                     let (is_last, mut calls) = (header.kind == Kind::Reply, self.connection.calls.lock());
                     let sender = if is_last {

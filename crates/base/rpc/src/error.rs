@@ -27,8 +27,14 @@ pub enum LinkError {
     Malformed,
     #[error("the peer is not a Tidemark node; check the address, and that it is not an HTTP port")]
     NotTidemark,
-    #[error("the peer speaks protocol {0} and this program speaks {PROTOCOL_VERSION}; upgrade the older one")]
+    #[error(
+        "the peer speaks protocol {0} and this program speaks {PROTOCOL_VERSION}. Versions up to 0.5.0 can't run beside \
+         later ones: stop every node, and start them all with the newer program"
+    )]
     Version(u32),
+    /// The two programs have no level in common that the cluster may use.
+    #[error("{0}")]
+    Level(String),
     #[error("the peer belongs to another cluster")]
     OtherCluster,
     #[error("the peer needs the cluster key, and none was given here")]

@@ -8,6 +8,7 @@
 //! | 4 | the sender's [`ClusterTag`] |
 //! | 2 | method, in a request |
 //! | 4 | microseconds until the deadline, in a request |
+//! | 1 | the level of the message: see [`Spoken`] |
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -16,7 +17,9 @@ use std::{
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
+use tidemark_core::Level;
+use tidemark_env::Spoken;
 use tidemark_wire::Refusal;
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
@@ -28,7 +31,7 @@ use crate::LinkError;
 /// The largest batch is 64 MiB of JSON, which can grow by half when it is encoded.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
 
-const HEADER_BYTES: usize = 23;
+const HEADER_BYTES: usize = 24;
 
 /// What one read asks for. A longer message is read straight into an allocation of its own.
 const READ_BYTES: usize = 32 << 10;
@@ -59,6 +62,10 @@ impl ClusterTag {
         Self(cluster.map_or(0, |cluster| (cluster as u32).max(1)))
     }
 
+    pub fn is_same_as(self, other: Self) -> bool {
+        self == other && self.0 != 0
+    }
+
     pub fn conflicts_with(self, other: Self) -> bool {
         self != other && self.0 != 0 && other.0 != 0
     }
@@ -72,10 +79,11 @@ pub(crate) struct Header {
     pub method: u16,
     /// Sent in place of the deadline, since no two machines share a clock.
     pub remaining: Duration,
+    pub spoken: Spoken,
 }
 
 impl Header {
-    /// Fills in the room left at the front of a frame by [`encode`] or [`empty`].
+    /// Fills in the room left at the front of a frame by [`encode`] or [`empty`]. A message keeps the level that it was encoded at.
     pub fn stamp(self, frame: &mut [u8]) {
         let (mut header, message) = frame.split_at_mut(HEADER_BYTES);
         header.put_u32_le(message.len() as u32);
@@ -84,6 +92,9 @@ impl Header {
         header.put_u32_le(self.cluster.0);
         header.put_u16_le(self.method);
         header.put_u32_le(self.remaining.as_micros().try_into().unwrap_or(u32::MAX));
+        if header[0] == 0 {
+            header.put_u8(self.spoken.to_byte());
+        }
     }
 
     fn take(bytes: &mut impl Buf) -> Option<(Self, usize)> {
@@ -95,6 +106,7 @@ impl Header {
             cluster: ClusterTag(bytes.get_u32_le()),
             method: bytes.get_u16_le(),
             remaining: Duration::from_micros(bytes.get_u32_le().into()),
+            spoken: Spoken::from_byte(bytes.get_u8()),
         };
         (length <= MAX_MESSAGE_BYTES).then_some((header, length))
     }
@@ -106,21 +118,36 @@ pub(crate) fn empty() -> Vec<u8> {
 }
 
 /// A frame that holds `message`. Measuring it first means that a large one is copied only once.
-pub(crate) fn encode(message: &impl Serialize) -> Result<Vec<u8>, Refusal> {
-    let length = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
-        .expect("messages can be encoded");
-    if length > MAX_MESSAGE_BYTES {
-        return Err(Refusal::Invalid(format!(
-            "a message of {length} bytes is over the limit of {MAX_MESSAGE_BYTES}"
-        )));
-    }
-    let mut frame = vec![0; HEADER_BYTES + length];
-    postcard::to_slice(message, &mut frame[HEADER_BYTES..]).expect("the message was just measured");
-    Ok(frame)
+pub(crate) fn encode(spoken: Spoken, message: &impl Serialize) -> Result<Vec<u8>, Refusal> {
+    spoken.level.apply(|| {
+        let length = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
+            .expect("messages can be encoded");
+        if length > MAX_MESSAGE_BYTES {
+            return Err(Refusal::Invalid(format!(
+                "a message of {length} bytes is over the limit of {MAX_MESSAGE_BYTES}"
+            )));
+        }
+        let mut frame = vec![0; HEADER_BYTES + length];
+        frame[HEADER_BYTES - 1] = spoken.to_byte();
+        postcard::to_slice(message, &mut frame[HEADER_BYTES..]).expect("the message was just measured");
+        Ok(frame)
+    })
 }
 
-pub(crate) fn size_with_header(message: &[u8]) -> u64 {
-    (HEADER_BYTES + message.len()) as u64
+/// A message that has arrived.
+pub(crate) struct Message {
+    pub level: Level,
+    pub bytes: Bytes,
+}
+
+impl Message {
+    pub fn decode<T: DeserializeOwned>(&self) -> postcard::Result<T> {
+        self.level.apply(|| postcard::from_bytes(&self.bytes))
+    }
+
+    pub fn size_with_header(&self) -> u64 {
+        (HEADER_BYTES + self.bytes.len()) as u64
+    }
 }
 
 pub(crate) struct FrameReader<'a, R> {
@@ -151,13 +178,13 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
         Self { stream, buffer: BytesMut::new(), arrivals }
     }
 
-    pub async fn next(&mut self) -> Result<(Header, Bytes), LinkError> {
+    pub async fn next(&mut self) -> Result<(Header, Message), LinkError> {
         self.fill(HEADER_BYTES).await?;
         let (header, length) = Header::take(&mut self.buffer).ok_or(LinkError::Malformed)?;
         self.arrivals.is_in_message.store(true, Relaxed);
-        let message = self.message(length).await?;
+        let bytes = self.message(length).await?;
         self.arrivals.is_in_message.store(false, Relaxed);
-        Ok((header, message))
+        Ok((header, Message { level: header.spoken.level, bytes }))
     }
 
     async fn message(&mut self, length: usize) -> Result<Bytes, LinkError> {

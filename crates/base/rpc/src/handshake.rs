@@ -1,7 +1,8 @@
 //! What both ends say before the first frame.
 //!
 //! Each sends a greeting in the clear: `TDMK`, the protocol version and a byte of flags. Its layout never
-//! changes, so any two versions can tell that they differ. TLS follows if the nodes have a key. The flags
+//! changes, so any two versions can tell that they differ. Levels are no part of it: each frame has its own.
+//! TLS follows if the nodes have a key. The flags
 //! only make for a clear message: a node with a key never goes on without TLS, whatever the peer claims.
 
 use std::{convert::Infallible, io, time::Duration};

@@ -9,6 +9,7 @@ mod detour;
 mod error;
 mod frame;
 mod handshake;
+mod levels;
 mod outbox;
 mod router;
 mod server;
@@ -35,7 +36,7 @@ use client::{Connection, Pending};
 pub use detour::{Detoured, Detours};
 pub use error::{CallError, LinkError, ListenError};
 pub use frame::MAX_MESSAGE_BYTES;
-use frame::{ClusterTag, Header, Kind};
+use frame::{ClusterTag, Header, Kind, Message};
 pub use router::{Context, PartSender, Router};
 pub use tls::ClusterKey;
 use traffic::Counters;
@@ -148,7 +149,7 @@ impl Rpc {
         if remaining.is_zero() {
             return Err(CallError::Timeout);
         }
-        let frame = frame::encode(request)?;
+        let frame = frame::encode(self.0.env.spoken(), request)?;
         let sent_bytes = frame.len();
         let header = Header { method: C::METHOD, remaining, ..self.0.header(kind, 0) };
         let pending = client::send(&self.0, to, request.link(), header, frame, deadline)?;
@@ -186,7 +187,7 @@ impl Rpc {
 pub struct Parts<R> {
     node: Arc<Node>,
     pending: Pending,
-    decode: fn(&Node, &[u8]) -> Result<R, CallError>,
+    decode: fn(&Node, &Message) -> Result<R, CallError>,
 }
 
 impl<R> Parts<R> {
@@ -196,9 +197,9 @@ impl<R> Parts<R> {
     }
 }
 
-fn decode<C: Call>(node: &Node, message: &[u8]) -> Result<C::Reply, CallError> {
-    node.counters.count::<C>(|method| method.bytes_received += frame::size_with_header(message));
-    let reply: Result<C::Reply, Refusal> = postcard::from_bytes(message).map_err(|_| LinkError::Malformed)?;
+fn decode<C: Call>(node: &Node, message: &Message) -> Result<C::Reply, CallError> {
+    node.counters.count::<C>(|method| method.bytes_received += message.size_with_header());
+    let reply: Result<C::Reply, Refusal> = message.decode().map_err(|_| LinkError::Malformed)?;
     Ok(reply?)
 }
 
@@ -212,7 +213,8 @@ impl Node {
     }
 
     fn header(&self, kind: Kind, call: u64) -> Header {
-        Header { kind, call, cluster: self.cluster_tag(), method: 0, remaining: Duration::ZERO }
+        let (cluster, spoken) = (self.cluster_tag(), self.env.spoken());
+        Header { kind, call, cluster, method: 0, remaining: Duration::ZERO, spoken }
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::{any::type_name, collections::BTreeMap, marker::PhantomData, sync::Arc};
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tidemark_wire::{Call, Refusal};
@@ -10,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::{
     Node,
-    frame::{self, Kind},
+    frame::{self, Kind, Message},
     outbox::Outbox,
 };
 
@@ -45,13 +44,13 @@ impl<C: Call> PartSender<C> {
 }
 
 fn reply_frame<C: Call>(node: &Node, reply: Result<C::Reply, Refusal>) -> Vec<u8> {
-    let frame = frame::encode(&reply).unwrap_or_else(refusal_frame);
+    let frame = frame::encode(node.env.spoken(), &reply).unwrap_or_else(|it| refusal_frame(node, it));
     node.counters.count::<C>(|method| method.bytes_sent += frame.len() as u64);
     frame
 }
 
 /// Takes a request's message, and gives the frame of its reply.
-type Handler = Arc<dyn for<'a> Fn(Caller<'a>, Bytes, Context) -> BoxFuture<'a, Vec<u8>> + Send + Sync>;
+type Handler = Arc<dyn for<'a> Fn(Caller<'a>, Message, Context) -> BoxFuture<'a, Vec<u8>> + Send + Sync>;
 
 /// Clones share their routes, and routes may be added while serving. Until a method has one, its calls are
 /// refused as not ready.
@@ -84,10 +83,10 @@ impl Router {
         let erased: Handler = Arc::new(move |Caller { node, outbox, call }, message, context| {
             node.counters.count::<C>(|method| {
                 method.calls_served += 1;
-                method.bytes_received += frame::size_with_header(&message);
+                method.bytes_received += message.size_with_header();
             });
             let parts = PartSender { node: node.clone(), outbox: outbox.clone(), call, kind: PhantomData };
-            let work = postcard::from_bytes(&message).map(|request| handler(request, context, parts));
+            let work = message.decode().map(|request| handler(request, context, parts));
             Box::pin(async move {
                 let reply = match work {
                     Ok(work) => work.await,
@@ -109,20 +108,21 @@ impl Router {
         &self,
         caller: Caller<'_>,
         method: u16,
-        message: Bytes,
+        message: Message,
         context: Context,
     ) -> Vec<u8> {
         let handler = self.0.read().get(&method).map(|(_, handler)| handler.clone());
         match handler {
             Some(handler) => handler(caller, message, context).await,
-            None => refusal_frame(Refusal::NotReady(format!(
-                "the node is starting, or has another role (method {method})"
-            ))),
+            None => refusal_frame(
+                caller.node,
+                Refusal::NotReady(format!("the node is starting, or has another role (method {method})")),
+            ),
         }
     }
 }
 
 /// An `Err` is encoded the same whatever the type of the reply.
-pub(crate) fn refusal_frame(refusal: Refusal) -> Vec<u8> {
-    frame::encode(&Err::<(), _>(refusal)).expect("a refusal is small")
+pub(crate) fn refusal_frame(node: &Node, refusal: Refusal) -> Vec<u8> {
+    frame::encode(node.env.spoken(), &Err::<(), _>(refusal)).expect("a refusal is small")
 }

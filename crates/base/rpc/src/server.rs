@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
 use tidemark_env::{Listener, Stream};
@@ -21,7 +20,7 @@ use tokio::{
 use crate::{
     Context, LinkError, Node, Router,
     client::{IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT},
-    frame::{self, Arrivals, FrameReader, Header, Kind},
+    frame::{self, Arrivals, FrameReader, Header, Kind, Message},
     handshake,
     outbox::Outbox,
     router::{Caller, refusal_frame},
@@ -92,7 +91,11 @@ impl Session {
             match header.kind {
                 // Any frame shows the client our cluster, and it will report the mismatch.
                 _ if header.cluster.conflicts_with(self.node.cluster_tag()) => self.say_alive(),
-                Kind::Request | Kind::Transfer => self.start(header, message),
+                // The refusal shows the client our level, which it then speaks if it can.
+                Kind::Request | Kind::Transfer => match self.node.hear_level(&header) {
+                    Ok(()) => self.start(header, message),
+                    Err(error) => self.refuse(header.call, Refusal::NotReady(error.to_string())),
+                },
                 Kind::Cancel => {
                     if let Some(handler) = self.running.lock().remove(&header.call) {
                         handler.abort();
@@ -103,10 +106,10 @@ impl Session {
         }
     }
 
-    fn start(self: &Arc<Self>, request: Header, message: Bytes) {
+    fn start(self: &Arc<Self>, request: Header, message: Message) {
         let mut running = self.running.lock();
         if running.len() >= MAX_CALLS_IN_FLIGHT {
-            return self.reply(request.call, refusal_frame(Refusal::Overloaded));
+            return self.refuse(request.call, Refusal::Overloaded);
         }
         let (handler, registration) = AbortHandle::new_pair();
         running.insert(request.call, handler);
@@ -120,7 +123,7 @@ impl Session {
             match timeout_at(context.deadline, work).await {
                 Ok(frame) => session.reply(request.call, frame),
                 Err(_) if request.kind == Kind::Transfer => {
-                    session.reply(request.call, refusal_frame(Refusal::DeadlinePassed))
+                    session.refuse(request.call, Refusal::DeadlinePassed)
                 }
                 // The caller has given up, and nothing need be sent.
                 Err(_) => {}
@@ -132,6 +135,10 @@ impl Session {
 
     fn reply(&self, call: u64, frame: Vec<u8>) {
         self.outbox.push(self.node.header(Kind::Reply, call), frame);
+    }
+
+    fn refuse(&self, call: u64, refusal: Refusal) {
+        self.reply(call, refusal_frame(&self.node, refusal));
     }
 
     fn say_alive(&self) {

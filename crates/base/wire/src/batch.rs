@@ -26,7 +26,7 @@ use zerocopy::{
 
 /// What every batch starts with.
 pub const MAGIC: [u8; 4] = *b"TMBA";
-const VERSION: u32 = tidemark_core::Level::NEWEST.formats().batch as u32;
+const VERSION: u32 = tidemark_core::Formats::READABLE.batch as u32;
 /// Its puts have no stamps. Each replaced any earlier put of its revision.
 const UNSTAMPED_VERSION: u32 = 1;
 /// Its puts have no stamps either, and replaced no put of their revision.
@@ -98,7 +98,7 @@ pub fn encode(id: BatchId, expires: Commit, puts: &[Put], directives: &[Bytes]) 
     append(&mut out, &directives);
     let mut header = Header {
         magic: MAGIC,
-        version: VERSION.into(),
+        version: u32::from(tidemark_core::Formats::in_force().batch).into(),
         checksum: 0.into(),
         head_bytes: (out.len() as u32).into(),
         id: id.0,
@@ -156,7 +156,7 @@ fn read_head(bytes: &[u8]) -> Result<&Header, BatchError> {
     if checksum(header.version.as_bytes(), &checked[CHECKED_FROM..]) != header.checksum.get() {
         return Err(Damaged("its head fails its checksum"));
     }
-    if ![VERSION, UNSTAMPED_VERSION, YIELDING_VERSION].contains(&header.version.get()) {
+    if !(UNSTAMPED_VERSION..=VERSION).contains(&header.version.get()) {
         return Err(BatchError::Newer(header.version.get()));
     }
     Ok(header)
@@ -270,7 +270,7 @@ impl Slice {
             while !rest.is_empty() {
                 // The fields of `Put`, borrowed.
                 let (key, id, revision): (DocKey, &str, Revision) = take(&mut rest)?;
-                let stamp = if version == VERSION { take(&mut rest)? } else { PutStamp::ZERO };
+                let stamp = if version > YIELDING_VERSION { take(&mut rest)? } else { PutStamp::ZERO };
                 let content = self.runs.slice_ref(take(&mut rest)?);
                 puts.push(Put { key, id: id.into(), revision, stamp, content });
             }

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{Address, Commit, Index};
 use tidemark_requests::ReadError;
 
-pub const PROTOCOL_VERSION: u32 = tidemark_core::Level::NEWEST.formats().protocol as u32;
+/// Of the greeting, the frames and [`Refusal`]. Programs of different levels talk through these, so they never change.
+pub const PROTOCOL_VERSION: u32 = 11;
 
 /// Which of the connections to a peer carries a call, so that bulk data never delays small calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,7 +1,7 @@
 //! The messages that nodes send each other, encoded with postcard.
 //!
-//! Postcard has no field tags, so a released message never changes shape: a change takes a new method
-//! number, or a new [`PROTOCOL_VERSION`], which nodes compare when they connect.
+//! Postcard has no field tags, so a released message never changes shape: a change takes a new level, and
+//! then a [`Since`](tidemark_core::Since) field, or a variant or method that is sent only from that level on.
 
 pub mod batch;
 mod call;
@@ -16,6 +16,7 @@ pub mod replica;
 pub mod seals;
 pub mod shard;
 pub mod splits;
+pub mod upgrade;
 
 pub use call::{Call, Link, PROTOCOL_VERSION, Refusal};
 pub use tidemark_core::Address;

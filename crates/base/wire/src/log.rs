@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, fmt, ops::RangeInclusive, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, FilingFact, Index, Lift, Partition, PerIndex, RoleChange, SlotRange,
+    Commit, CommitStamp, Commits, FilingFact, Index, Level, Lift, Partition, PerIndex, RoleChange, SlotRange,
     Timestamp, Veil, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
@@ -116,7 +116,7 @@ pub enum Action {
         through: Timestamp,
         awaited: Awaited,
     },
-    /// Keeps the records after a commit, but not their batches, or with `None` stops doing so.
+    /// With `None`, removes a follower. Otherwise it is [`Self::FollowUpTo`], and only the logs of 0.5.0 and earlier have it.
     Follow {
         name: String,
         copied: Option<Commit>,
@@ -180,6 +180,12 @@ pub enum Action {
     BeginRefill,
     /// Likewise.
     EndRefill(Timestamp),
+    /// Keeps the records after a commit, but not their batches, for a program that reads levels up to `newest`.
+    FollowUpTo {
+        name: String,
+        copied: Commit,
+        newest: Level,
+    },
 }
 
 /// What an index must know of the backup that it is restored from.
@@ -442,15 +448,10 @@ pub struct SequencerStatus {
     /// The clusters that this one was restored from, directly or not.
     pub ancestors: BTreeSet<u128>,
     pub followers: Vec<(String, Commit)>,
-}
-
-/// Asks an index's leader for the last commit that was made at an earlier level. It is 0 if none was.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetLastEarlierCommit;
-
-impl Call for GetLastEarlierCommit {
-    const METHOD: u16 = 315;
-    type Reply = Commit;
+    /// That of the newest commit.
+    pub level: Level,
+    /// The followers whose programs don't read the level after that.
+    pub old_followers: Vec<String>,
 }
 
 /// Asks an index's leader for its holds.

@@ -6,11 +6,12 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commits, Models, Partition, Partitioning, PerIndex, SlotRange, TokenBits};
+use tidemark_core::{Commits, Level, Models, Partition, Partitioning, PerIndex, Since, SlotRange, TokenBits};
 
 use crate::{
     Address, Call,
     splits::{Partitionings, Splits},
+    upgrade::{Build, ClusterLevel},
 };
 
 /// What `init` fixes for the life of a cluster, apart from the number of partitions.
@@ -108,6 +109,13 @@ pub struct Member {
     pub voter: bool,
 }
 
+impl Member {
+    /// Its place in the order of [`ClusterMap::scattered_ready`].
+    pub fn scatter(&self) -> u32 {
+        crc32fast::hash(self.address.as_bytes())
+    }
+}
+
 /// Who is in the cluster. An old map can delay a request but never make an answer wrong.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -115,6 +123,7 @@ pub struct ClusterMap {
     pub version: u64,
     pub settings: Settings,
     pub splits: Splits,
+    pub level: ClusterLevel,
     /// Sorted by address.
     pub members: Vec<Member>,
 }
@@ -155,7 +164,7 @@ impl ClusterMap {
     /// machines with neighbouring addresses tend to fail together.
     pub fn scattered_ready(&self, partition: Partition) -> impl ExactSizeIterator<Item = &Member> {
         let mut ready = Vec::from_iter(self.holders(partition).filter(|it| it.state == NodeState::Ready));
-        ready.sort_by_cached_key(|member| crc32fast::hash(member.address.as_bytes()));
+        ready.sort_by_cached_key(|member| member.scatter());
         ready.into_iter()
     }
 }
@@ -189,6 +198,8 @@ pub struct Report {
     pub log_is_whole: bool,
     /// How far a log node knows the log to have been trimmed.
     pub trimmed: Commits,
+    /// The rules for words of the store that a shard last opened.
+    pub words: u8,
 }
 
 /// What a shard knows of its disk, whether or not it has a store open.
@@ -217,6 +228,9 @@ pub enum Claim {
 /// To the map's leader. A node's first heartbeat is also how it joins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
+    /// Nothing reads it. It makes the message differ at the level that tests upgrade to.
+    pub rehearsed: Since<{ Level::REHEARSAL.number() }, u64>,
+    pub build: Build,
     pub identity: Identity,
     /// Drawn at random each time the node starts.
     pub start: u64,

@@ -8,7 +8,7 @@ use std::{marker::PhantomData, sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    Commit, Commits, DocKey, Filter, PerIndex, SlotRange, View,
+    Commit, Commits, DocKey, Filter, Level, PerIndex, SlotRange, View,
     record::{Delete, Put},
 };
 pub use tidemark_requests::*;
@@ -32,6 +32,8 @@ pub struct Guarded<C> {
     pub history: PerIndex<(Commit, u64)>,
     /// A keyword commit that the shard must have applied, besides those that the call names.
     pub fence: Commit,
+    /// The level whose rules the answer must follow, unless no rule for words or ranks bears on it.
+    pub rules: Option<Level>,
     pub call: C,
 }
 
@@ -85,6 +87,8 @@ pub struct Slice {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
     pub applied: Commits,
+    /// A level whose words its store has.
+    pub level: Level,
     /// How long a new search would wait for a thread.
     pub queue_wait: Duration,
     /// What each further search adds to that.
@@ -93,15 +97,23 @@ pub struct Load {
     pub held: Duration,
 }
 
-/// One call or reply of a batch. It is measured first, since a buffer that grew to a large reply would take thrice its size.
-pub fn encode(message: &impl Serialize) -> Bytes {
-    let length = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
-    let buffer = Vec::with_capacity(length.expect("messages can be encoded"));
-    postcard::to_extend(message, buffer).expect("the message was just measured").into()
+/// One call or reply of a batch, behind its level: the cluster's may rise before the batch leaves.
+///
+/// It is measured first, since a buffer that grew to a large reply would take thrice its size.
+pub fn encode(level: Level, message: &impl Serialize) -> Bytes {
+    level.apply(|| {
+        let length =
+            postcard::serialize_with_flavor(&(level, message), postcard::ser_flavors::Size::default());
+        let buffer = Vec::with_capacity(length.expect("messages can be encoded"));
+        postcard::to_extend(&(level, message), buffer).expect("the message was just measured").into()
+    })
 }
 
 pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Option<T> {
-    postcard::from_bytes(message).ok()
+    let (level, message) = postcard::take_from_bytes::<Level>(message).ok()?;
+    (Level::OLDEST..=Level::LAST)
+        .contains(&level)
+        .then(|| level.apply(|| postcard::from_bytes(message).ok()))?
 }
 
 macro_rules! calls {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, io, sync::Arc};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms, Timestamp};
+use tidemark_core::{Allowances, Commit, CommitStamp, Formats, Index, Level, ReadTerms, Timestamp};
 use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
@@ -16,8 +16,13 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     type Command: Serialize + DeserializeOwned;
     type Output: Serialize + DeserializeOwned;
 
-    /// Stored with each command and snapshot. It rises when their types change after a release.
-    const FORMAT: u8 = 2;
+    /// Picks the number that is stored with each command and snapshot. It rises when their types change after a release.
+    const FORMAT: fn(Formats) -> u8 = |_| 2;
+
+    /// The least level at which a snapshot loses nothing of this state.
+    fn level(&self) -> Level {
+        Level::OLDEST
+    }
 
     /// Reads a command of another format. Applying it must do what it did when it was written.
     fn read_older_command(format: u8, _bytes: &[u8]) -> Result<Self::Command, FormatError> {
@@ -129,7 +134,7 @@ impl<M: StateMachine> Group<M> {
         command: &M::Command,
         deadline: Instant,
     ) -> impl Future<Output = Result<M::Output, ProposeError>> + use<'a, M> {
-        let command = format::encode::<M>(command);
+        let command = format::encode::<M>(self.replica.env().level(), command);
         async move {
             let (log_id, output) = self.replica.commit(command, deadline).await?;
             self.replica.confirm(log_id.index, deadline).await?;
@@ -151,7 +156,7 @@ impl<M: StateMachine> Group<M> {
         command: &M::Command,
         deadline: Instant,
     ) -> impl Future<Output = Result<(M::Output, Position), ProposeError>> + use<'a, M> {
-        let command = format::encode::<M>(command);
+        let command = format::encode::<M>(self.replica.env().level(), command);
         async move {
             let (log_id, output) = self.replica.commit(command, deadline).await?;
             Ok((Self::decode(&output), Position(log_id.index)))

@@ -19,9 +19,10 @@ pub async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, ApiError> {
     let (begin, mut begun) = oneshot::channel();
+    let level = tidemark_core::Level::in_force();
     let mut done = pin!(env.run(Lane::Heavy, move || {
         let _ = begin.send(());
-        work()
+        level.apply(work)
     }));
     match timeout_at(deadline, &mut done).await {
         Ok(result) => Ok(result),

@@ -58,7 +58,6 @@ impl Services {
         let ingest = Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, map.clone());
         let ring = Arc::new(Ring::new(env.clone(), rpc.clone(), keeper.clone()));
         env.spawn(fetch_keys(ring.clone()));
-        env.spawn(fetch_last_commits(views.clone(), log.clone()));
         keeper.set_report(Report { ready: true, ..Report::default() });
         env.spawn(barrier.clone().hail_voters());
         env.spawn(report_loss(views.clone(), log.clone()));
@@ -72,16 +71,6 @@ impl Services {
 async fn fetch_keys(ring: Arc<Ring>) {
     while ring.known(Instant::now() + KEY_FETCH_TIME).await.is_err() {
         sleep(KEY_FETCH_TIME).await;
-    }
-}
-
-/// The same holds for the last commit of an earlier level.
-async fn fetch_last_commits(views: Arc<Views>, log: LogClient) {
-    while views.last_earlier_commit.get().is_none() {
-        match log.last_earlier_commit(Instant::now() + KEY_FETCH_TIME).await {
-            Ok(last) => _ = views.last_earlier_commit.set(last),
-            Err(_) => sleep(KEY_FETCH_TIME).await,
-        }
     }
 }
 

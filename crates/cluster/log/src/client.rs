@@ -170,7 +170,11 @@ impl LogClient {
         bytes: usize,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if bytes <= INLINE_BYTES { job() } else { self.env.run(Lane::Io(index), job).await }
+        if bytes <= INLINE_BYTES {
+            self.env.level().apply(job)
+        } else {
+            self.env.run(Lane::Io(index), job).await
+        }
     }
 }
 

@@ -17,6 +17,7 @@ mod placement;
 mod readiness;
 mod sequencer;
 mod store;
+mod upgrade;
 
 pub use client::{LastCommit, LogClient, LogError, Submission};
 pub use for_leader::ForLeader;
@@ -24,3 +25,4 @@ pub use force::force_recovery;
 pub use node::{LogNode, StartError};
 pub use placement::copies_needed;
 pub use store::OpenError;
+pub use upgrade::{Remaining, Upgrader};

@@ -12,8 +12,7 @@ use tidemark_wire::{
     Call, Refusal,
     erasure::{Clean, GetErasures, GetRequiredErasure},
     log::{
-        FetchBatches, GetArchived, GetCopies, GetHolds, GetLastEarlierCommit, GetRecords, GetSequencer,
-        IsReady, StoreBatch, Submit,
+        FetchBatches, GetArchived, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit,
     },
     map::{ClusterMap, Report},
     recovery::{GetMissingBatches, GetRecoveries},
@@ -312,7 +311,6 @@ impl LeaderRoutes<'_> {
         self.add(|it, call: GetRecoveries| async move { it.recoveries(call.partition).await });
         self.add(|it, _: GetErasures| async move { it.erasures().await });
         self.add(move |it, _: GetSequencer| std::future::ready(it.status(*archive_room.borrow())));
-        self.add(|it, GetLastEarlierCommit| async move { it.last_earlier_commit().await });
         self.add(|it, call: GetHolds| async move { it.holds(call.owner).await });
         let heard = Arc::new(parking_lot::Mutex::new(LastEvents::default()));
         self.add(move |_, events: LastEvents| {

@@ -18,7 +18,9 @@ use std::{
 };
 
 use tidemark_consensus::{FormatError, Group, GroupId, StateMachine};
-use tidemark_core::{Allowances, Commit, CommitStamp, Index, Level, Partition, ReadTerms, Timestamp};
+use tidemark_core::{
+    Allowances, Commit, CommitStamp, Formats, Index, Level, Partition, ReadTerms, Timestamp,
+};
 use tidemark_seals::{Orders, RuleId};
 use tidemark_wire::{
     Address, Refusal,
@@ -58,7 +60,11 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
-    const FORMAT: u8 = Level::NEWEST.formats().sequencer;
+    const FORMAT: fn(Formats) -> u8 = |it| it.sequencer;
+
+    fn level(&self) -> Level {
+        self.newest_level()
+    }
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
         match format {
@@ -228,12 +234,6 @@ impl Sequencer {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(|state| state.holds(owner.as_ref())))
-    }
-
-    pub async fn last_earlier_commit(&self) -> Result<Commit, Refusal> {
-        self.check_leading()?;
-        self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(State::last_earlier_commit))
     }
 
     /// Reflects every order that has been acknowledged.

@@ -4,13 +4,14 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use tidemark_consensus::{Barrier, GroupId};
-use tidemark_core::{Index, SLOTS, limits::MAX_DIMS};
+use tidemark_core::{Index, Level, SLOTS, limits::MAX_DIMS};
 use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
     map::{Administer, ClusterMap, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings, WatchMap},
     splits::{BeginSplit, CancelSplit},
+    upgrade::{GetUpgrade, RaiseLevel, Upgrade},
 };
 use tokio::time::Instant;
 
@@ -172,6 +173,21 @@ pub async fn cancel_split(
     deadline: Instant,
 ) -> Result<(), AdminError> {
     ask_leader(rpc, log_nodes, &CancelSplit { partitions }, deadline).await
+}
+
+/// Raises the cluster's level, if every node can follow. It returns once the decision is saved.
+pub async fn raise_level(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    to: Level,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    ask_leader(rpc, log_nodes, &RaiseLevel(to), deadline).await
+}
+
+/// The nodes' programs, and how far an upgrade is.
+pub async fn upgrade(rpc: &Rpc, log_nodes: &[Address], deadline: Instant) -> Result<Upgrade, AdminError> {
+    ask_leader(rpc, log_nodes, &GetUpgrade, deadline).await
 }
 
 /// Lets a majority of the voters go on without the others, on the operator's word that none of their disks was set back.

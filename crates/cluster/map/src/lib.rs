@@ -12,11 +12,13 @@ mod redundancy;
 mod ring;
 mod roster;
 mod shortfall;
+mod stopping;
 
 use std::time::Duration;
 
 pub use admin::{
-    AdminError, administer, begin_split, cancel_split, current_map, init, set_voter_count, trust_disks,
+    AdminError, administer, begin_split, cancel_split, current_map, init, raise_level, set_voter_count,
+    trust_disks, upgrade,
 };
 pub use client::{JoinError, MapClient};
 pub use keeper::Keeper;

@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::{FormatError, GroupId, StateMachine};
-use tidemark_core::Timestamp;
-use tidemark_core::stored::or_default;
+use tidemark_core::{Formats, Level, Timestamp, stored::or_default};
 use tidemark_wire::{
     Address,
     map::{ClusterMap, Identity, InitCluster, MapUpdate, Member, NodeState, Role, Settings},
     receipts::CompleteRing,
     splits::{Partitionings, Splits},
+    upgrade::ClusterLevel,
 };
 
 use crate::{checksum, ring::Ring};
@@ -161,6 +161,7 @@ impl Change {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
+    /// Only the logs of format 5 and earlier have it.
     Init(InitCluster),
     Change(Change),
     CompleteRing(CompleteRing),
@@ -169,6 +170,12 @@ pub(crate) enum Command {
     /// A recovery was forced on these survivors. It ends any change of voters, which would wait for the dead, or draw in
     /// nodes that it left out.
     NoteRecovery(BTreeSet<Address>, Timestamp),
+    InitAt(InitCluster, Level),
+    /// It is ignored at any other version than `base`.
+    SetLevel {
+        base: u64,
+        level: ClusterLevel,
+    },
 }
 
 /// Empty until `init`.
@@ -195,6 +202,9 @@ pub(crate) struct History {
     /// When that recovery was forced, by the forced node's clock. Only the format needs it.
     #[serde(deserialize_with = "or_default")]
     forced_at: Timestamp,
+    /// Snapshots of format 5 end before it.
+    #[serde(deserialize_with = "or_default")]
+    pub level: ClusterLevel,
 }
 
 impl StateMachine for MapState {
@@ -202,14 +212,20 @@ impl StateMachine for MapState {
     /// Whether the command has taken effect.
     type Output = bool;
 
-    /// Format 3 added a command, format 4 the settings' token bits and the splits, and format 5 [`History::left_out`].
-    const FORMAT: u8 = tidemark_core::Level::NEWEST.formats().roster;
+    /// Format 3 added a command, format 4 the settings' token bits and the splits, format 5 [`History::left_out`], and
+    /// format 6 the level.
+    const FORMAT: fn(Formats) -> u8 = |it| it.roster;
+
+    fn level(&self) -> Level {
+        // A program that is too old may save a snapshot before it exits.
+        self.0.as_ref().map_or(Level::OLDEST, |history| history.level.spoken.min(Level::LAST))
+    }
 
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Command, FormatError> {
         match format {
             1 => Ok(format1::command(bytes)?),
             2 | 3 => Ok(format3::command(bytes)?),
-            4 => Ok(postcard::from_bytes(bytes)?),
+            4 | 5 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -218,7 +234,7 @@ impl StateMachine for MapState {
         match format {
             1 => Ok(format1::state(bytes)?),
             2 | 3 => Ok(format3::state(bytes)?),
-            4 => Ok(postcard::from_bytes(bytes)?),
+            4 | 5 => Ok(postcard::from_bytes(bytes)?),
             _ => Err(FormatError::Unknown(format)),
         }
     }
@@ -229,9 +245,14 @@ impl StateMachine for MapState {
 
     fn apply(&mut self, command: Command) -> bool {
         match (command, &mut self.0) {
-            (Command::Init(init), Some(history)) => init.attempt == history.init_attempt,
-            (Command::Init(init), None) => {
-                self.0 = Some(History::new(init));
+            (Command::Init(init), _) => self.apply(Command::InitAt(init, Level::default())),
+            (Command::InitAt(init, _), Some(history)) => init.attempt == history.init_attempt,
+            (Command::InitAt(init, level), None) => {
+                self.0 = Some(History::new(init, level));
+                true
+            }
+            (Command::SetLevel { base, level }, Some(history)) if base == history.version => {
+                (history.version, history.level) = (base + 1, level);
                 true
             }
             (Command::Change(change), Some(history)) if change.base == history.version => {
@@ -253,13 +274,13 @@ impl StateMachine for MapState {
                 history.left_out = &BTreeSet::from_iter(logs.map(|log| log.address.clone())) - &survivors;
                 true
             }
-            (Command::Change(_), _) | (_, None) => false,
+            (Command::Change(_) | Command::SetLevel { .. }, _) | (_, None) => false,
         }
     }
 }
 
 impl History {
-    fn new(init: InitCluster) -> Self {
+    fn new(init: InitCluster, level: Level) -> Self {
         let roster = Roster::new(init.settings, &init.voters);
         let checksum = checksum(roster.members());
         Self {
@@ -273,6 +294,7 @@ impl History {
             ring: Ring::default(),
             left_out: BTreeSet::new(),
             forced_at: Timestamp::default(),
+            level: ClusterLevel::at(level),
         }
     }
 
@@ -317,6 +339,7 @@ impl History {
             version: self.version,
             settings: self.roster.settings.clone(),
             splits: self.roster.splits,
+            level: self.level.clone(),
             members,
         };
         Some(MapUpdate { map, whole, checksum: self.checksum, era })
@@ -336,6 +359,7 @@ mod tests {
         assert!(replayed.apply(MapState::read_older_command(4, &[3]).unwrap()));
 
         let mut snapshot = postcard::to_extend(&replayed, Vec::new()).unwrap();
+        assert_eq!(snapshot.split_off(snapshot.len() - 3), [6, 6, 0], "level 7, which format 6 added");
         assert_eq!([snapshot.pop(), snapshot.pop()], [Some(0); 2]);
         let loaded = MapState::read_older_snapshot(4, &snapshot).unwrap().0.unwrap();
         assert_eq!((loaded.roster, loaded.left_out), (replayed.0.unwrap().roster, BTreeSet::new()));

@@ -346,7 +346,14 @@ mod tests {
             models: None,
         };
         let members = logs.iter().chain(&["me1"]).chain(peers).map(member).collect();
-        let map = ClusterMap { cluster: 0, version: 0, settings, splits: Default::default(), members };
+        let map = ClusterMap {
+            cluster: 0,
+            version: 0,
+            settings,
+            splits: Default::default(),
+            level: Default::default(),
+            members,
+        };
         let addresses = |names: &[&str]| Vec::from_iter(names.iter().map(|&name| Address::from(name)));
         is_safe(&map, &"me1".into(), &addresses(peers), &addresses(hosts))
     }

@@ -65,6 +65,8 @@ pub(crate) enum Ended {
     Reassigned,
     #[error("the shard is replacing a file that its disk has no room to hold twice")]
     Replacing(Box<Swap>, Goal),
+    #[error("the shard rebuilds its words for the cluster's new level")]
+    NewWords,
     #[error("the log has had a forced recovery, which the shard must now pass")]
     Recovered,
     #[error("the shard has passed a forced recovery, and opens its files again")]

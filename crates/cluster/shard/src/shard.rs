@@ -53,8 +53,8 @@ impl Shard {
     /// Sets what the shard tells the map of its store.
     pub fn report(&self, report: Report) {
         self.membership.update_report(|current| {
-            let Report { claim, disk, log_is_whole, .. } = std::mem::take(current);
-            *current = Report { claim, disk, log_is_whole, ..report };
+            let Report { claim, disk, log_is_whole, words, .. } = std::mem::take(current);
+            *current = Report { claim, disk, log_is_whole, words, ..report };
         });
     }
 

@@ -10,7 +10,7 @@
 use std::{cell::RefCell, ops::RangeInclusive};
 
 use bytes::Bytes;
-use tidemark_core::{Digest, limits::MAX_TEXT_BYTES};
+use tidemark_core::{Digest, Formats, limits::MAX_TEXT_BYTES};
 use tidemark_segment::Damaged;
 
 use zstd::{
@@ -18,7 +18,6 @@ use zstd::{
     zstd_safe::{DCtx, DDict},
 };
 
-const VERSION: u8 = tidemark_core::Level::NEWEST.formats().text;
 /// In these versions, the number also precedes the frame, and is stored with it. No zstd frame begins with any of them.
 const LABELLED: RangeInclusive<u8> = 2..=6;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");
@@ -81,7 +80,7 @@ pub fn encode(text: &str, fields_json: &str) -> Bytes {
 /// The content of a put whose text is compressed already.
 pub(crate) fn assemble(frame: &[u8], fields_json: &[u8]) -> Bytes {
     let fields_length = (fields_json.len() as u32).to_le_bytes();
-    [&[VERSION][..], &fields_length, fields_json, frame].concat().into()
+    [&[Formats::in_force().text][..], &fields_length, fields_json, frame].concat().into()
 }
 
 /// zstd takes the dictionary's tables for a short text however badly they fit, and they give long codes to the bytes that
@@ -110,10 +109,18 @@ pub fn digest_of(content: &[u8]) -> Result<Digest, Damaged> {
     Ok(Digest::of(&text_of(content)?, fields_of(content)?))
 }
 
+/// Whether two contents have the same text and fields. Their bytes also depend on the level and the program that packed them.
+pub fn is_same(one: &[u8], other: &[u8]) -> bool {
+    let (Ok((fields, frame)), Ok((other_fields, other_frame))) = (split(one), split(other)) else {
+        return false;
+    };
+    fields == other_fields && (frame == other_frame || decompress(frame) == decompress(other_frame))
+}
+
 /// The fields and the compressed text.
 pub(crate) fn split(content: &[u8]) -> Result<(&str, &[u8]), Damaged> {
     let (&[version, length @ ..], rest) = content.split_first_chunk::<5>().ok_or(MALFORMED)?;
-    if version > VERSION {
+    if version > Formats::READABLE.text {
         return Err(Damaged::Newer(version.into()));
     }
     let (fields, frame) = rest.split_at_checked(u32::from_le_bytes(length) as usize).ok_or(MALFORMED)?;

@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use tidemark_core::Formats;
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
     little_endian::{U32, U64},
@@ -27,7 +28,7 @@ use crate::{
 /// Version 6 adds those of an erasure's removals, of versions in columns and of writers' commits. Its keyword rows need
 /// not be in order of length. Version 7 adds those of keyword rows' drafts. In version 8, a vector row's drafts
 /// may include those of lower revisions. Version 9 has no drafts, and its doubts have more causes.
-const VERSION: u32 = tidemark_core::Level::NEWEST.formats().segment as u32;
+const VERSION: u32 = Formats::READABLE.segment as u32;
 const MAGIC: [u8; 4] = *b"TMSG";
 const ALIGNMENT: usize = 64;
 
@@ -118,8 +119,12 @@ impl<'a> SectionWriter<'a> {
         let table = std::mem::take(&mut self.table);
         self.emit(table.as_bytes())?;
         self.emit(
-            Footer { sections: (table.len() as u32).into(), version: VERSION.into(), magic: MAGIC }
-                .as_bytes(),
+            Footer {
+                sections: (table.len() as u32).into(),
+                version: u32::from(Formats::in_force().segment).into(),
+                magic: MAGIC,
+            }
+            .as_bytes(),
         )?;
         self.out.write_all(&self.checksum.unwrap_or_default().finalize().to_le_bytes())
     }

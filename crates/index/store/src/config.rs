@@ -1,7 +1,7 @@
 //! What a store holds, and how eagerly it merges.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::SlotRange;
+use tidemark_core::{Level, SlotRange};
 
 /// What a store's files are files of. They cannot be opened as anything else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub struct Shape {
 #[derive(Clone, Copy, Debug)]
 pub struct StoreConfig {
     pub shape: Shape,
+    /// Opening gives the keyword files this level's words, unless they have a later one's.
+    pub level: Level,
     /// The largest merge in memory. It must hold seven of a busy partition's keyword steps, or those pile up until
     /// the checkpoint; and it takes about 50 ms, which on a small machine delays the next step.
     pub max_memory_merge_bytes: u64,
@@ -57,6 +59,7 @@ impl StoreConfig {
     pub fn new(slots: SlotRange, dense_dims: usize, token_dims: usize) -> Self {
         Self {
             shape: Shape { slots, dense_dims, token_dims },
+            level: Level::NEWEST,
             max_memory_merge_bytes: 16 << 20,
             min_file_cap_bytes: 16 << 20,
             token_file_cap_bytes: 256 << 20,

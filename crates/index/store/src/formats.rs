@@ -136,6 +136,10 @@ impl IndexFormat for KeywordFormat {
     fn encode(&self, row: u32) -> Bytes {
         tidemark_keyword::encode(&self.text.text(row), self.text.fields(row))
     }
+
+    fn is_same(one: &[u8], other: &[u8]) -> bool {
+        tidemark_keyword::is_same(one, other)
+    }
 }
 
 impl IndexFormat for DenseSegment {

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex};
+use tidemark_core::{Commit, CommitStamp, Commits, Index, Level, PerIndex};
 use tidemark_env::{Disk, state_file};
 use tidemark_keyword::Tally;
 use tidemark_requests::Progress;
@@ -105,8 +105,8 @@ pub struct Store {
 impl Store {
     /// Opens each index at its last checkpoint, or empty if it has none.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
-        Self::migrate(&disk, &config, None, &|_| ())?;
-        let guard = Arc::new(Guard::new(disk.clone()));
+        let config = StoreConfig { level: Self::migrate(&disk, &config, None, &|_| ())?, ..config };
+        let guard = Arc::new(config.level.apply(|| Guard::new(disk.clone())));
         index::checked(&guard, || Self::read_files(disk, guard.clone(), config))?
     }
 
@@ -157,6 +157,11 @@ impl Store {
     /// Removes a store's files. No store may be open on the disk.
     pub fn wipe(disk: &dyn Disk) -> Result<(), StoreError> {
         disk.remove(index::FOLDER).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(index::FOLDER))
+    }
+
+    /// A level whose words it has. It answers searches only by those.
+    pub fn level(&self) -> Level {
+        self.config.level
     }
 
     /// How far each index's deletes and doubts have been noted.

@@ -5,7 +5,7 @@ use std::{
     path::{Path as FolderPath, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -14,7 +14,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMode, PutPayload, local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tidemark_env::state_file::{self, StateFileError};
+use tidemark_env::state_file::{self, StateFileError, Version};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Also covers the encoding of the puts' contents, and the kinds of fact among the seals.
-const FORMAT_VERSION: u32 = tidemark_core::Level::NEWEST.formats().backup as u32;
+const FORMAT_VERSION: Version = Version::ByLevel(|it| it.backup);
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -48,6 +48,8 @@ pub struct Archive {
     has_answered: Arc<AtomicBool>,
     /// Some stores make a bucket at its first write, so a new backup's bucket need not exist when it is read.
     is_new: bool,
+    /// Of the files that have been read.
+    newest_format: Arc<AtomicU32>,
 }
 
 impl Archive {
@@ -67,7 +69,8 @@ impl Archive {
             Some(_) => return Err(Error::Location(location.into())),
         };
         let location = location.trim_end_matches('/').into();
-        Ok(Self { location, store, folder: None, patience, has_answered: Arc::default(), is_new: false })
+        let (has_answered, newest_format) = Default::default();
+        Ok(Self { location, store, folder: None, patience, has_answered, is_new: false, newest_format })
     }
 
     /// Like [`Self::open`], but makes a missing folder, which only its owner can read.
@@ -77,6 +80,12 @@ impl Archive {
                 .map_err(|error| Error::Folder(location.into(), error))?;
         }
         Ok(Self { is_new: true, ..Self::open(location, patience)? })
+    }
+
+    /// Fails if a file that has been read is of a later level, and so may hold what the nodes of this one can't read.
+    pub(crate) fn check_level(&self, cluster: tidemark_core::Level) -> Result<()> {
+        let fits = self.newest_format.load(Relaxed) <= cluster.formats().backup.into();
+        if fits { Ok(()) } else { Err(Error::LaterLevel(cluster)) }
     }
 
     /// Precedes the writes of a new backup.
@@ -198,10 +207,16 @@ impl Archive {
         }
     }
 
-    fn decode<T: DeserializeOwned>(&self, name: &str, version: u32, bytes: &[u8]) -> Result<T> {
+    fn decode<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        version: impl Into<Version>,
+        bytes: &[u8],
+    ) -> Result<T> {
         let shown = format!("{self}/{name}");
         let (written_as, value): (String, T) =
             state_file::decode(&shown, version, bytes).map_err(Error::Unreadable)?;
+        self.newest_format.fetch_max(state_file::version_of(bytes).unwrap_or(0), Relaxed);
         if written_as == name { Ok(value) } else { Err(Error::Misplaced(shown)) }
     }
 
@@ -290,6 +305,7 @@ mod tests {
         let config =
             ThrottleConfig { wait_put_per_call: Duration::from_secs(101), ..ThrottleConfig::default() };
         let archive = Archive {
+            newest_format: Arc::default(),
             location: "s3://slow".into(),
             folder: None,
             store: Arc::new(ThrottledStore::new(InMemory::new(), config)),

@@ -6,7 +6,7 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 use futures::future::try_join_all;
 use tidemark_consensus::{Barrier, Passed};
 use tidemark_core::{
-    Closure, Commit, CommitStamp, Commits, FieldRoles, Index, Partitioning, PerIndex, SlotRange, View,
+    Closure, Commit, CommitStamp, Commits, FieldRoles, Index, Level, Partitioning, PerIndex, SlotRange, View,
 };
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Submission};
@@ -109,6 +109,11 @@ impl Cluster {
         let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
         let window = Window::new(ATTEMPT_TIME.min(patience));
         Ok(Self { env, log, id, settings, window, rpc, barrier, map, patience })
+    }
+
+    /// Has `work` write its files at the cluster's level.
+    pub async fn at_level<T>(&self, work: impl Future<Output = T>) -> T {
+        self.env.at_level(work).await
     }
 
     /// A name that no other backup or run has.
@@ -221,7 +226,7 @@ impl Cluster {
         call: impl Fn(SlotRange) -> C,
     ) -> Result<(SlotRange, C::Reply)> {
         self.on_replicas("read", slot, async |replica, slots, _| {
-            let request = addressed(slots, at, call(slots));
+            let request = addressed(self.env.level(), slots, at, call(slots));
             Ok((
                 slots,
                 self.window.carry(async |deadline| self.call(replica, &request, deadline).await).await?,
@@ -240,8 +245,12 @@ impl Cluster {
         self.on_replicas("read", slot, async |replica, slots, deadline| {
             let applied = self.progress(slots, replica, behind(least)).await?.applied;
             let at = applied.map(|stamp| stamp.commit);
-            self.call(replica, &addressed(slots, &applied, call(slots, View { at, seals: at })), deadline)
-                .await
+            self.call(
+                replica,
+                &addressed(self.env.level(), slots, &applied, call(slots, View { at, seals: at })),
+                deadline,
+            )
+            .await
         })
         .await
     }
@@ -314,9 +323,17 @@ impl Cluster {
     }
 }
 
-fn addressed<C: ShardCall>(slots: SlotRange, at: &PerIndex<CommitStamp>, call: C) -> Addressed<C> {
+fn addressed<C: ShardCall>(
+    level: Level,
+    slots: SlotRange,
+    at: &PerIndex<CommitStamp>,
+    call: C,
+) -> Addressed<C> {
     let history = at.map(|stamp| (stamp.commit, stamp.hash));
-    Addressed::new(slots, vec![shard::encode(&Guarded { history, fence: Commit::ZERO, call })])
+    Addressed::new(
+        slots,
+        vec![shard::encode(level, &Guarded { history, fence: Commit::ZERO, rules: None, call })],
+    )
 }
 
 fn behind(least: Commits) -> impl Fn(&Progress) -> Option<&'static str> {

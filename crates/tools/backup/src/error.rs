@@ -44,6 +44,10 @@ pub enum Error {
     Misplaced(String),
     #[error("the backup cannot be used: {0}")]
     Unreadable(StateFileError),
+    #[error(
+        "the backup is of a later level than this cluster's, which is {0}; upgrade the cluster and finish that first"
+    )]
+    LaterLevel(tidemark_core::Level),
     #[error("cannot {task}: {cause}")]
     Cluster { task: String, cause: String },
     #[error("this is not the cluster that the backup was made from; make a new backup of it")]

@@ -41,6 +41,7 @@ impl<'a> Restore<'a> {
         let restore = Self { cluster, backup, seals_missing: false, old_cluster: None };
         restore.check_vacant().await?;
         backup.verify(progress).await?;
+        backup.archive.check_level(cluster.env.level())?;
         // That may have taken hours.
         restore.check_vacant().await?;
         Ok(restore)

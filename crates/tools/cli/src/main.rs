@@ -26,7 +26,7 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A search cluster whose answers come from pinned commits and say how stale they are
 #[derive(Parser)]
-#[command(name = "tidemark", version)]
+#[command(name = "tidemark", version = tidemark_core::Program::of_this_process().version())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use tidemark_api::SearchRequest;
-use tidemark_core::{Commit, Commits, Index};
+use tidemark_core::{Commit, Commits, Index, Program};
 use tidemark_env::{Env, Testbed};
 use tidemark_gateway::Gateway;
 use tidemark_log::LogNode;
@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 use crate::{Client, Shape, panics, trace};
 
 /// The machine that an operator's commands come from. No fault touches it.
-const OPERATOR: &str = "operator:1";
+pub(crate) const OPERATOR: &str = "operator:1";
 /// A node that exits is started again after this long, as a service manager would.
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 const START_PATIENCE: Duration = Duration::from_secs(60);
@@ -37,6 +37,8 @@ pub struct Cluster {
     pub operator: Rpc,
     seeds: Mutex<Vec<Address>>,
     machines: Mutex<BTreeMap<Address, Machine>>,
+    /// What a new machine runs.
+    program: Mutex<Program>,
     /// The newest commits that a client has been told of.
     acknowledged: Mutex<Commits>,
 }
@@ -48,6 +50,10 @@ struct Machine {
     /// Switched off for good.
     retired: bool,
     config: ShardConfig,
+    /// What it runs from its next start on.
+    program: Program,
+    /// Why its node last exited.
+    exit: Option<String>,
 }
 
 #[derive(Clone)]
@@ -68,13 +74,14 @@ impl Cluster {
         let bed = Testbed::new(seed);
         bed.network.set_delay(shape.network_delay);
         let seeds: Vec<_> = (0..shape.voters).map(|number| address(Role::Log, number)).collect();
-        let operator = Rpc::new(bed.env(OPERATOR));
+        let operator = Rpc::new(bed.env(OPERATOR).running(Program::REHEARSAL));
         let cluster = Arc::new(Self {
             bed,
             shape,
             operator,
             seeds: Mutex::new(seeds.clone()),
             machines: Mutex::default(),
+            program: Mutex::default(),
             acknowledged: Mutex::default(),
         });
         let shape = &cluster.shape;
@@ -108,7 +115,15 @@ impl Cluster {
         let mut machines = self.machines.lock();
         machines.insert(
             address.clone(),
-            Machine { identity, process: None, starts: 0, retired: false, config: ShardConfig::default() },
+            Machine {
+                identity,
+                process: None,
+                starts: 0,
+                retired: false,
+                config: ShardConfig::default(),
+                program: *self.program.lock(),
+                exit: None,
+            },
         );
         drop(machines);
         self.boot(&address);
@@ -122,7 +137,7 @@ impl Cluster {
         if machine.process.is_some() || machine.retired {
             return;
         }
-        let env = self.bed.env(address);
+        let env = self.bed.env(address).running(machine.program);
         self.restore_speed(address);
         let process = self.new_process(&env);
         (machine.process, machine.starts) = (Some(process.clone()), machine.starts + 1);
@@ -131,6 +146,8 @@ impl Cluster {
             let address = identity.address.clone();
             if let Err(error) = cluster.run_node(process, identity, &address).await {
                 tracing::warn!(reason = %error, "a node exited");
+                cluster.machines.lock().get_mut(&address).expect("the machine exists").exit =
+                    Some(error.to_string());
                 tokio::spawn(cluster.restart_after_exit(address, start));
             }
         });
@@ -141,7 +158,8 @@ impl Cluster {
     pub fn boot_clone(self: &Arc<Self>, original: &Address) -> Address {
         let name: Address = format!("clone-of-{original}").into();
         self.bed.disk(&name).restore(&self.bed.disk(original).snapshot());
-        let (env, identity) = (self.bed.env(&name), self.machines.lock()[original].identity.clone());
+        let env = self.bed.env(&name).running(self.machines.lock()[original].program);
+        let identity = self.machines.lock()[original].identity.clone();
         let (cluster, process, listen) = (self.clone(), self.new_process(&env), name.clone());
         env.spawn(async move {
             if let Err(error) = cluster.run_node(process, identity, &listen).await {
@@ -201,7 +219,7 @@ impl Cluster {
         };
         tokio::select! {
             biased;
-            Err(error) = membership.map() => Err(error.into()),
+            error = membership.refused() => Err(error.into()),
             refusal = refused => refusal,
         }
     }
@@ -236,6 +254,38 @@ impl Cluster {
     pub fn cut_power(&self, address: &Address) {
         self.kill(address);
         self.bed.crash(address);
+    }
+
+    /// Puts a program on a machine, for its next start.
+    pub fn install(&self, address: &Address, program: Program) {
+        let mut machines = self.machines.lock();
+        let machine = machines.get_mut(address).expect("the machine exists");
+        (machine.program, machine.exit) = (program, None);
+    }
+
+    /// What the node said if it has exited, since its program was installed.
+    pub fn exit(&self, address: &Address) -> Option<String> {
+        self.machines.lock()[address].exit.clone()
+    }
+
+    /// The same on the machines that are added from now on.
+    pub fn install_on_new_machines(&self, program: Program) {
+        *self.program.lock() = program;
+    }
+
+    /// That of the node that is running.
+    pub fn program(&self, address: &Address) -> Option<Program> {
+        self.process(address).map(|process| process.env.program())
+    }
+
+    /// What the node's `/safe-to-stop` says.
+    pub async fn check_safe_to_stop(&self, address: &Address) -> Result<()> {
+        let process = self.process(address).ok_or_else(|| anyhow!("{address} is not running"))?;
+        let membership = process.membership.get().ok_or_else(|| anyhow!("{address} is starting"))?;
+        if let Some(gateway) = process.gateway.get() {
+            gateway.ready().await?;
+        }
+        membership.check_safe_to_stop().map_err(|reason| anyhow!("{address}: {reason}"))
     }
 
     /// Restarts a shard as `--apply-delay` would.

@@ -21,6 +21,7 @@ mod shape;
 mod splits;
 mod stories;
 pub mod trace;
+mod upgrades;
 
 pub use client::Client;
 pub use cluster::{Cluster, within};

@@ -4,6 +4,7 @@ use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
+use tidemark_api::CURSOR_BEFORE_UPGRADE;
 use tidemark_check::{Options, Oracle, drive, history::Entry};
 use tidemark_env::Disk;
 use tidemark_wire::Address;
@@ -59,6 +60,8 @@ pub enum Load {
     Stories,
     /// A split of the partitions, under the load `check` or, for one seed in four, `erasure`
     Splits,
+    /// An upgrade of one node at a time, under the load `check` or, for one seed in four each, `rules` or `erasure`
+    Upgrades,
 }
 
 pub async fn simulate(seed: u64, load: Load) -> Outcome {
@@ -75,13 +78,17 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
             return Outcome { failures: vec![format!("no cluster formed: {error}")], ..Outcome::default() };
         }
     };
-    let options = Options {
+    let mut options = Options {
         retention: cluster.shape.retention,
         sessions: 3,
         pace: Duration::from_millis(random.random_range(150..500)),
         patience: RECOVERY_PATIENCE,
         ..Options::new(seed, DIMENSIONS, DIMENSIONS)
     };
+    if matches!(load, Load::Upgrades) {
+        // So that the next level spells every word differently.
+        options.corpus.name.push('w');
+    }
     let failures = RefCell::new(Vec::new());
     let (cues, cued) = watch::channel(None);
     let faults = async {
@@ -96,6 +103,7 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
                 Load::Splits => {
                     futures::try_join!(faults.inflict(), Box::pin(splits::split(&cluster, seed)))?;
                 }
+                Load::Upgrades => Box::pin(faults.inflict_during_upgrade()).await?,
                 _ => faults.inflict().await?,
             }
             tracing::info!("the faults are over");
@@ -119,8 +127,9 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
     };
 
     let (broken, digest) = match load {
-        Load::Splits if seed % 4 == 3 => erasures::run(&cluster, seed, faults).await,
-        Load::Check | Load::Splits => check(&cluster, &options, faults).await,
+        Load::Splits | Load::Upgrades if seed % 4 == 3 => erasures::run(&cluster, seed, faults).await,
+        Load::Upgrades if seed % 4 == 2 => rules::run(&cluster, seed, faults).await,
+        Load::Check | Load::Splits | Load::Upgrades => check(&cluster, &options, faults).await,
         Load::Rules => rules::run(&cluster, seed, faults).await,
         Load::Erasure => erasures::run(&cluster, seed, faults).await,
         Load::Stories => Box::pin(stories::run(&cluster, seed, cues, Box::pin(faults))).await,
@@ -151,6 +160,10 @@ async fn check(
         let json = serde_json::to_string(&entry).expect("a history can be written");
         tracing::trace!(target: "history", "{json}");
         digest.update(json.as_bytes());
+        // The oracle can't know of an upgrade, and takes the gateway's word for it.
+        if json.contains(CURSOR_BEFORE_UPGRADE) && !cluster.has_raised_level() {
+            failures.push(format!("a cursor was refused with no upgrade: {json}"));
+        }
         if let Entry::Finished(undone) = &entry {
             failures.extend_from_slice(undone);
         }

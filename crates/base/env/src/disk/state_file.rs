@@ -6,6 +6,7 @@
 use std::io;
 
 use serde::{Serialize, de::DeserializeOwned};
+use tidemark_core::{Formats, Level};
 
 use super::Disk;
 
@@ -24,8 +25,47 @@ pub enum StateFileError {
     Newer { path: String, found: u32, supported: u32 },
 }
 
+/// Which number a kind of file has.
+#[derive(Clone, Copy)]
+pub enum Version {
+    /// It has not changed since level 7.
+    Fixed(u32),
+    /// It is written at the level in force, and read at the level that its number stands for.
+    ByLevel(fn(Formats) -> u8),
+}
+
+impl From<u32> for Version {
+    fn from(number: u32) -> Self {
+        Self::Fixed(number)
+    }
+}
+
+impl Version {
+    /// The highest that this program reads.
+    pub fn readable(self) -> u32 {
+        self.at(Level::LAST)
+    }
+
+    fn at(self, level: Level) -> u32 {
+        match self {
+            Self::Fixed(number) => number,
+            Self::ByLevel(format) => format(level.formats()).into(),
+        }
+    }
+
+    fn level_of(self, number: u32) -> Level {
+        let Self::ByLevel(format) = self else { return Level::L7 };
+        Level::of_format(format, number).unwrap_or(Level::L7)
+    }
+}
+
 /// Durably replaces the file at `path`.
-pub fn save<T: Serialize>(disk: &dyn Disk, path: &str, version: u32, value: &T) -> io::Result<()> {
+pub fn save<T: Serialize>(
+    disk: &dyn Disk,
+    path: &str,
+    version: impl Into<Version>,
+    value: &T,
+) -> io::Result<()> {
     disk.replace(path, &encode(version, value))
 }
 
@@ -33,7 +73,7 @@ pub fn save<T: Serialize>(disk: &dyn Disk, path: &str, version: u32, value: &T) 
 pub fn load<T: DeserializeOwned>(
     disk: &dyn Disk,
     path: &str,
-    version: u32,
+    version: impl Into<Version>,
 ) -> Result<Option<T>, StateFileError> {
     match disk.read(path) {
         Ok(bytes) => decode(path, version, &bytes).map(Some),
@@ -43,21 +83,35 @@ pub fn load<T: DeserializeOwned>(
 }
 
 /// The bytes that [`save`] writes.
-pub fn encode<T: Serialize>(version: u32, value: &T) -> Vec<u8> {
-    let header = [*MAGIC, version.to_le_bytes()].concat();
-    let mut bytes = postcard::to_extend(value, header).expect("stored values can be encoded");
+pub fn encode<T: Serialize>(version: impl Into<Version>, value: &T) -> Vec<u8> {
+    let version = version.into();
+    let number = version.at(Level::in_force());
+    let header = [*MAGIC, number.to_le_bytes()].concat();
+    let encoded = version.level_of(number).apply(|| postcard::to_extend(value, header));
+    let mut bytes = encoded.expect("stored values can be encoded");
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
 
 /// Reads what [`encode`] made. `path` only names the file in errors.
-pub fn decode<T: DeserializeOwned>(path: &str, supported: u32, bytes: &[u8]) -> Result<T, StateFileError> {
+pub fn decode<T: DeserializeOwned>(
+    path: &str,
+    version: impl Into<Version>,
+    bytes: &[u8],
+) -> Result<T, StateFileError> {
+    let version = version.into();
+    let supported = version.readable();
     let damaged = || StateFileError::Damaged { path: path.into() };
     let (found, value) = checked_parts(bytes).ok_or_else(damaged)?;
     if found > supported {
         return Err(StateFileError::Newer { path: path.into(), found, supported });
     }
-    postcard::from_bytes(value).map_err(|_| damaged())
+    version.level_of(found).apply(|| postcard::from_bytes(value)).map_err(|_| damaged())
+}
+
+/// The version of a file that has been decoded.
+pub fn version_of(bytes: &[u8]) -> Option<u32> {
+    Some(u32::from_le_bytes(*bytes.strip_prefix(MAGIC)?.first_chunk()?))
 }
 
 fn checked_parts(bytes: &[u8]) -> Option<(u32, &[u8])> {

@@ -118,6 +118,10 @@ struct Running {
 }
 
 impl Replica {
+    pub fn env(&self) -> &Env {
+        &self.host.env
+    }
+
     pub fn start(host: Host, group: GroupId, storage: Storage) -> Arc<Self> {
         // Orders are rare, and a sender that finds no room waits or tries again.
         let (orders, queue) = mpsc::channel(1);

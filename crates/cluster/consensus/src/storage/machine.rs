@@ -16,7 +16,7 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::{Mutex, RwLock};
-use tidemark_core::{Allowances, CommitStamp, ReadTerms, Timestamp};
+use tidemark_core::{Allowances, CommitStamp, Level, ReadTerms, Timestamp};
 use tidemark_env::{Env, Lane, state_file};
 use tidemark_wire::Address;
 use tokio::sync::watch;
@@ -43,7 +43,7 @@ pub(crate) trait Application: Send + Sync {
         now: Timestamp,
     ) -> Option<Encoded>;
     /// Copies the state now, to be encoded later.
-    fn freeze(&self) -> Frozen;
+    fn freeze(&self, level: Level) -> Frozen;
     fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError>;
 }
 
@@ -73,12 +73,14 @@ impl<M: StateMachine> Application for RwLock<M> {
         survivors: &BTreeSet<Address>,
         now: Timestamp,
     ) -> Option<Encoded> {
-        M::after_forced_recovery(group, survivors, now).map(|command| format::encode::<M>(&command))
+        M::after_forced_recovery(group, survivors, now)
+            .map(|command| format::encode::<M>(Level::in_force(), &command))
     }
 
-    fn freeze(&self) -> Frozen {
+    fn freeze(&self, level: Level) -> Frozen {
         let state = self.read().clone();
-        Box::new(move || format::encode::<M>(&state).0)
+        // A node that has just started may replay commands of a level that it has yet to hear of.
+        Box::new(move || format::encode::<M>(level.max(state.level()), &state).0)
     }
 
     fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError> {
@@ -136,7 +138,7 @@ impl Machine {
             Arc::new(Parts {
                 env,
                 snapshot_path,
-                initial: application.freeze()(),
+                initial: application.freeze(Level::OLDEST)(),
                 application,
                 applied: watch::Sender::default(),
                 applied_count: watch::Sender::default(),
@@ -174,7 +176,7 @@ impl Machine {
         survivors: &BTreeSet<Address>,
         now: Timestamp,
     ) -> Option<Encoded> {
-        self.0.application.after_forced_recovery(group, survivors, now)
+        self.0.env.level().apply(|| self.0.application.after_forced_recovery(group, survivors, now))
     }
 
     /// The number of entries applied.
@@ -279,7 +281,7 @@ impl RaftStateMachine<Types> for Machine {
         SnapshotBuilder {
             machine: Self(self.0.clone(), None),
             meta: SnapshotMeta { last_log_id: log_id, last_membership: membership },
-            state: Some(self.0.application.freeze()),
+            state: Some(self.0.application.freeze(self.0.env.level())),
             resets_seen: self.0.resets.load(SeqCst),
         }
     }

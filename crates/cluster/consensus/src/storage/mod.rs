@@ -15,7 +15,7 @@ pub(crate) use machine::{Application, Machine};
 use openraft::LogIdOptionExt;
 use tidemark_env::{
     Env, Lane,
-    state_file::{self, StateFileError},
+    state_file::{self, StateFileError, Version},
 };
 
 use self::{log::Contents, machine::SavedSnapshot, segments::Segments, writer::Frame};
@@ -23,7 +23,7 @@ use crate::GroupId;
 
 /// Of segments and snapshots, including the commands and states inside them. An older program refuses
 /// a higher number, whereas it would take contents that it cannot read for damage, and set them aside.
-pub(crate) const FORMAT_VERSION: u32 = tidemark_core::Level::NEWEST.formats().raft as u32;
+pub(crate) const FORMAT_VERSION: Version = Version::ByLevel(|it| it.raft);
 
 pub(crate) struct Storage {
     pub log: Log,

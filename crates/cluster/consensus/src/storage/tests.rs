@@ -41,7 +41,13 @@ async fn open(testbed: &Testbed) -> Result<Storage, StateFileError> {
 
 fn entry(term: u64, index: u64) -> Entry {
     let log_id = LogId::new(Ballot { term, node_id: 1.into() }, index);
-    Entry { log_id, payload: EntryPayload::Normal(crate::format::encode::<Nothing>(&[index as u8; 17])) }
+    Entry {
+        log_id,
+        payload: EntryPayload::Normal(crate::format::encode::<Nothing>(
+            Default::default(),
+            &[index as u8; 17],
+        )),
+    }
 }
 
 async fn append(storage: &Storage, entry: Entry) {
@@ -183,7 +189,7 @@ async fn a_newer_format_is_refused_and_left_alone_even_beside_damage() {
         let testbed = written().await;
         let disk = testbed.disk(NODE);
         disk.flip_bit(files(&disk).last().unwrap(), 3).unwrap();
-        state_file::save(&disk, newer, FORMAT_VERSION + 1, &()).unwrap();
+        state_file::save(&disk, newer, FORMAT_VERSION.readable() + 1, &()).unwrap();
         let before = files(&disk);
         assert!(matches!(open(&testbed).await, Err(StateFileError::Newer { .. })), "{newer}");
         assert_eq!(files(&disk), before);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_core::{Commits, SlotRange};
+use tidemark_core::{Commits, Level, SlotRange};
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Address, Refusal,
@@ -127,11 +127,14 @@ impl Replica {
         }
     }
 
-    /// Takes in the reply to a poll that was sent at `asked`, or the lack of one.
-    pub fn note_progress(&self, reply: Result<(Progress, Load), CallError>, asked: Instant) {
+    /// Takes in the reply to a poll that was sent at `asked`, or the lack of one. It is of no use without the words of `rules`.
+    pub fn note_progress(&self, reply: Result<(Progress, Load), CallError>, asked: Instant, rules: Level) {
+        let has_words = |load: &Load| load.level <= Level::LAST && load.level.has_words_of(rules);
         let mut state = self.state.lock();
         let health = match reply {
-            Ok((progress, load)) if progress.ready && progress.slots == Some(self.slots) => {
+            Ok((progress, load))
+                if progress.ready && progress.slots == Some(self.slots) && has_words(&load) =>
+            {
                 // After a restart it may have less than before.
                 if !state.is_ready() {
                     state.applied = load.applied;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tidemark_core::{Partition, Partitioning};
+use tidemark_core::{Level, Partition, Partitioning};
 use tidemark_env::Env;
 use tidemark_rpc::Rpc;
 use tidemark_vector::Codebook;
@@ -49,6 +49,8 @@ pub struct Shards {
     replicas: Arc<ArcSwap<Replicas>>,
     followers: Mutex<BTreeMap<(Partition, Address), Follower>>,
     codebooks: Arc<ArcSwap<Vec<Arc<Codebook>>>>,
+    /// The level that searches follow.
+    rules: Mutex<Level>,
 }
 
 struct Follower {
@@ -77,6 +79,7 @@ impl Shards {
             replicas: Arc::new(ArcSwap::from_pointee(vec![Vec::new(); partitioning.count().into()])),
             followers: Mutex::default(),
             codebooks: Arc::default(),
+            rules: Mutex::new(Level::OLDEST),
             hedges: HedgeBudget::default(),
             metrics,
         });
@@ -86,6 +89,11 @@ impl Shards {
             shards.codebooks.clone(),
         ));
         shards
+    }
+
+    /// From their next polls on, only replicas with this level's words count as ready.
+    pub fn follow_rules(&self, level: Level) {
+        *self.rules.lock() = level;
     }
 
     pub fn partitions(&self) -> u16 {
@@ -151,8 +159,8 @@ impl Shards {
             // A replica that is avoided for its queue must soon be able to say that the queue has gone.
             let may_wait = before.is_ready() && before.queue_wait < POLL_GAP / 4;
             let request = WatchProgress { beyond: may_wait.then_some(before.applied) };
-            replica
-                .note_progress(self.rpc.call(&replica.address, &request, asked + POLL_TIMEOUT).await, asked);
+            let reply = self.rpc.call(&replica.address, &request, asked + POLL_TIMEOUT).await;
+            replica.note_progress(reply, asked, *self.rules.lock());
             if !replica.standing().is_ready() {
                 sleep(DOWN_POLL_GAP).await;
                 continue;
@@ -175,7 +183,7 @@ impl Shards {
             replicas.iter().flatten().filter(|replica| replica.standing().health != Some(NodeState::Down));
         futures::future::join_all(live.map(async |replica| {
             match self.rpc.call(&replica.address, &WatchProgress { beyond: None }, deadline).await {
-                Ok(progress) => replica.note_progress(Ok(progress), now),
+                Ok(progress) => replica.note_progress(Ok(progress), now, *self.rules.lock()),
                 Err(error) => replica.note_error(&error),
             }
         }))

@@ -64,8 +64,9 @@ async fn serve(env: Env, place: usize) -> Arc<Mutex<Script>> {
                 sleep_until(owed.iter().fold(Instant::now() + SLICE_EVERY, |next, call| next.min(call.1)))
                     .await;
                 let done = owed.extract_if(.., |call| call.1 <= Instant::now());
-                let answers =
-                    done.map(|call| (call.0, refusal.clone().map_or(Ok(shard::encode(&place)), Err)));
+                let answers = done.map(|call| {
+                    (call.0, refusal.clone().map_or(Ok(shard::encode(Default::default(), &place)), Err))
+                });
                 let load = Load { held: arrived.elapsed(), ..load };
                 let slice = Slice { load, is_behind, answers: answers.collect() };
                 if owed.is_empty() {
@@ -81,7 +82,8 @@ async fn serve(env: Env, place: usize) -> Arc<Mutex<Script>> {
 
 async fn ask(seat: &Seat, work_ms: u64, at: Commits) -> Result<usize, CallError> {
     let deadline = Instant::now() + Duration::from_secs(2);
-    let (errand, answer) = Errand::new::<Gather>(0, at, shard::encode(&work_ms), deadline);
+    let (errand, answer) =
+        Errand::new::<Gather>(0, at, shard::encode(Default::default(), &work_ms), deadline);
     seat.convoy.ask(vec![errand]);
     Ok(shard::decode(&answer.until(deadline + SLICE_EVERY).await?).unwrap())
 }
@@ -119,6 +121,7 @@ impl Partition {
         );
         shards.follow(
             &ClusterMap {
+                level: Default::default(),
                 cluster: 1,
                 version: 1,
                 settings,
@@ -302,7 +305,8 @@ async fn an_expired_commit_is_reported_if_a_replica_that_lags_says_nothing_in_ti
     partition.scripts[..2].iter().for_each(|script| script.lock().refusal = Some(expired.clone()));
     partition.scripts[2].lock().is_behind = true;
     let (seat, deadline) = (partition.waves.join().await, Instant::now() + Duration::from_secs(2));
-    let (errand, answer) = Errand::new::<Gather>(0, Commits::default(), shard::encode(&USUAL_MS), deadline);
+    let (errand, answer) =
+        Errand::new::<Gather>(0, Commits::default(), shard::encode(Default::default(), &USUAL_MS), deadline);
     seat.convoy.ask(vec![errand]);
     // The caller's timer wins the race with the last replica's.
     assert_eq!(answer.until(deadline - SLICE_EVERY).await, Err(CallError::Refused(expired)));

@@ -5,13 +5,11 @@
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Level, View};
+use tidemark_api::{ApiError, CURSOR_BEFORE_UPGRADE, ErrorCode};
+use tidemark_core::{Formats, View};
 
 /// The first byte of a cursor.
 const VERSION: u8 = 1;
-/// That of a search's. Its list follows from the rules for words and ranks, so it can't be taken up under other rules.
-const SEARCH_VERSION: u8 = Level::NEWEST.number();
 const CHECKSUM_BYTES: usize = 12;
 
 /// A place in a search's ranking, and the view that produces that ranking again.
@@ -33,8 +31,9 @@ impl Cursors {
         Self { listing: blake3::hash(&to_bytes(&(cluster, query))), version: VERSION }
     }
 
+    /// Its list follows from the rules for words and ranks, so it can't be taken up under other rules.
     pub fn of_search(cluster: u128, query: &impl Serialize) -> Self {
-        Self { version: SEARCH_VERSION, ..Self::new(cluster, query) }
+        Self { version: Formats::in_force().answers, ..Self::new(cluster, query) }
     }
 
     pub fn write(&self, place: &impl Serialize) -> String {
@@ -53,8 +52,9 @@ impl Cursors {
             _ if bytes.len() > CHECKSUM_BYTES && (VERSION..self.version).contains(&bytes[0]) => {
                 Err(ApiError::new(
                     ErrorCode::ViewExpired,
-                    "`cursor` is from before an upgrade, so the page could skip or repeat hits. Begin the list again, \
-                 with `at` for the same commits",
+                    format!(
+                        "{CURSOR_BEFORE_UPGRADE}, so the page could skip or repeat hits. Begin the list again, with `at` for the same commits"
+                    ),
                 ))
             }
             _ => Err(ApiError::invalid(

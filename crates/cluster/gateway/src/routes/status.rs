@@ -10,7 +10,7 @@ use tidemark_api::{
     ApiError, IndexStatus, LogRetention, MigrationStatus, NodeRole, NodeState, NodeStatus, SplitPhase,
     SplitShard, SplitStatus, Status, WriterStatus, ZoneShortfall,
 };
-use tidemark_core::{Commit, CommitStamp, Index, Level, Partitioning, PerIndex};
+use tidemark_core::{Commit, CommitStamp, Index, Partitioning, PerIndex};
 use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
@@ -51,22 +51,23 @@ pub(super) async fn look(
     let Services { cluster, settings, rpc, keeper, map, log, shards, views, .. } = services;
     let (map, deadline) = (map.borrow().clone(), Instant::now() + PATIENCE);
     let sequencers = for_each_index(|index| async move { log.status(index, deadline).await.ok() });
-    let ((sequencers, copies), (drained, migrations), logs, (vitals, strangers), ()) = join5(
+    let ((sequencers, copies), (drained, migrations), logs, (vitals, strangers, upgrade), ()) = join5(
         join(sequencers, for_each_index(|index| log.copies(index, deadline))),
         join(drained(log, rpc, &map, deadline), migrations(rpc, &map, deadline)),
         log_states(rpc, &map, deadline),
-        join(keeper.all_vitals(deadline), keeper.awaiting_adoption(deadline)),
+        join3(keeper.all_vitals(deadline), keeper.awaiting_adoption(deadline), keeper.upgrade(deadline)),
         shards.refresh(deadline),
     )
     .await;
     let survey = &views.waves.next().await.survey;
     let saved = PerIndex::from_fn(|index| saved(services, index, survey, sequencers[index].as_ref()));
+    let build = |node: &Member| upgrade.as_ref()?.builds.get(&node.address);
     let status = Status {
         doubts: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts).sum(),
         doubts_of_upgrade: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts_of_upgrade).sum(),
         documents_to_resplit: migrations.values().map(|it| it.rows_left).sum(),
         resplit_lacks_room: migrations.values().any(|it| it.lacking_bytes > 0),
-        level: Level::NEWEST.number(),
+        level: map.level.spoken.number(),
         indexes: PerIndex::from_fn(|index| {
             index_status(services, index, survey, saved[index], sequencers[index].as_ref(), &copies[index])
         }),
@@ -75,6 +76,8 @@ pub(super) async fn look(
             .iter()
             .map(|member| NodeStatus {
                 migration: migrations.get(&member.address).copied(),
+                version: build(member).map(|it| it.version.clone()),
+                newest_level: build(member).map(|it| it.newest.number()),
                 ..node_status(
                     member,
                     map.serving(),
@@ -277,5 +280,7 @@ fn node_status(
         drained: member.draining && drained.contains(&member.address),
         voter: member.voter,
         migration: None,
+        version: None,
+        newest_level: None,
     }
 }

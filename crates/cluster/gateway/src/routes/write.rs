@@ -67,7 +67,7 @@ impl Gateway {
         let Prepared { mut submission, stamp: named, places, landing, wait, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
                 Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
-                None => batch.prepare(&target, throttle)?,
+                None => self.env().level().apply(|| batch.prepare(&target, throttle))?,
             };
         finished("prepare");
         submission.last_commit = landing::resolve(views, index, landing).await?;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidemark_api::{ApiError, CommitFault, CommitFaultKind, ErrorCode};
 use tidemark_consensus::{Barrier, Passed};
 use tidemark_core::{
-    Closure, CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
+    Closure, Commit, CommitStamp, Commits, Index, Level, PerIndex, ReadTerms, Timestamp, Waiver, WholeThrough,
 };
 use tidemark_env::Env;
 use tidemark_wire::Address;
@@ -43,6 +43,8 @@ pub struct Seen {
     pub newest: PerIndex<CommitStamp>,
     pub leaders: PerIndex<Option<Address>>,
     pub terms: ReadTerms,
+    /// The keyword commit that `terms` are as of. An earlier wave may have seen a later one.
+    terms_at: Commit,
     /// See [`Passed::whole_by_clock`].
     pub whole_by_clock: Option<WholeThrough>,
     pub waivers: PerIndex<Option<Waiver>>,
@@ -146,6 +148,7 @@ impl Barriers {
             started,
             newest,
             terms: passed.terms.clone(),
+            terms_at: stamps.keyword.commit,
             whole_by_clock,
             leaders: passed.leaders.clone(),
             waivers: memory.history.waivers(),
@@ -159,6 +162,18 @@ impl Barriers {
             }
             is_later
         });
+    }
+
+    /// The level whose rules requests follow, as of the latest barrier.
+    pub fn rules(&self) -> Level {
+        let seen = self.passed.borrow().as_ref().map(|seen| seen.terms.level);
+        seen.map_or(self.env.level(), |level| level.max(Level::OLDEST))
+    }
+
+    /// Whether a later level than the barrier's may govern this keyword commit. Whoever told this gateway of such a commit
+    /// has also raised the level that it speaks.
+    pub(super) fn may_have_later_rules(&self, seen: &Seen, at: Commit) -> bool {
+        at > seen.terms_at && self.env.level() > seen.terms.level.max(Level::OLDEST)
     }
 
     fn note_failed(&self, error: String) {

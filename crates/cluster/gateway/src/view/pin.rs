@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, Commits, DocKey, Partitioning, SlotRange, View};
+use tidemark_core::{Commit, Commits, DocKey, Level, Partitioning, SlotRange, View};
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
@@ -47,6 +47,8 @@ pub struct Pin<'a> {
     pub content: &'a ContentRoom,
     pub wanted: &'a Wanted,
     pub at: Commits,
+    /// The level that the attempt follows, here and on the shards.
+    pub(super) rules: Level,
     seat: Seat,
     /// Whose history shards must share: the latest barrier when the pin was made, and then the pin's own.
     /// A later one would make them wait for commits that the request does not need.
@@ -69,6 +71,7 @@ impl<'a> Pin<'a> {
             content,
             wanted,
             at,
+            rules: wanted.rules.unwrap_or_else(|| barriers.rules()),
             seat,
             earlier: barriers.seen(),
             passed: OnceLock::new(),
@@ -96,12 +99,16 @@ impl<'a> Pin<'a> {
         if !self.at.reaches(&seen.terms.restored_at) && self.wanted.at.values().all(Option::is_none) {
             return Err(unavailable("the shards have yet to apply the end of the restore").into());
         }
+        self.wanted.check_rules(seen.terms.level.max(Level::OLDEST))?;
         let named = self.at.merge(self.wanted.seals);
         // What the watermark names exists, though perhaps only since the barrier began.
         let watermark = self.seat.wave.survey.watermark;
         let unproven =
             |index| if named[index] > watermark[index].max(Commit(1)) { named[index] } else { Commit::ZERO };
         seen.check_exists(Commits::from_fn(unproven), self.wanted.whole_session())?;
+        if self.wanted.rules.is_some() && self.barriers.may_have_later_rules(seen, self.at.keyword) {
+            return Err(Failure::Wait);
+        }
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
     }
 
@@ -180,7 +187,8 @@ impl<'a> Pin<'a> {
         let newest = self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.newest).unwrap_or_default();
         let fence =
             self.passed.get().map_or(Commit::ZERO, |seen| seen.terms.fence.needed_for(self.at.keyword));
-        shard::encode(&Guarded { history: newest.map(|stamp| (stamp.commit, stamp.hash)), fence, call })
+        let history = newest.map(|stamp| (stamp.commit, stamp.hash));
+        shard::encode(self.rules, &Guarded { history, fence, rules: Some(self.rules), call })
     }
 
     /// Hands the calls to the convoy, and waits for all their replies.

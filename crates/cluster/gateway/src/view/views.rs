@@ -1,9 +1,6 @@
 //! Pins a request to three commits, and pins it afresh if nobody can serve them.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_api::{ApiError, ErrorCode};
@@ -61,8 +58,6 @@ pub struct Views {
     pub waves: Arc<Waves>,
     pub barriers: Arc<Barriers>,
     pub early_holds: EarlyHolds,
-    /// The last keyword commit that a release before 0.4.0 made.
-    pub last_earlier_commit: OnceLock<Commit>,
     content: ContentRoom,
     open_requests: Semaphore,
     /// The newest commits that a search has been answered at, and when they last rose.
@@ -73,9 +68,10 @@ pub struct Views {
 impl Views {
     pub fn start(env: Env, shards: Arc<Shards>, log: LogClient, metrics: Arc<Metrics>) -> Arc<Self> {
         let (barriers, content) = (Barriers::new(env, log.barrier()), ContentRoom::new());
-        let of_waves = barriers.clone();
+        let (of_waves, followed) = (barriers.clone(), shards.clone());
         let waves = Waves::start(shards, move |wave| {
             of_waves.begin(wave);
+            followed.follow_rules(of_waves.rules());
             of_waves.saved()
         });
         let answered = Mutex::new((Commits::default(), Instant::now()));
@@ -83,8 +79,6 @@ impl Views {
             waves,
             barriers,
             early_holds: EarlyHolds::new(log),
-
-            last_earlier_commit: OnceLock::new(),
             content,
             open_requests: Semaphore::new(MAX_OPEN_REQUESTS),
             answered,
@@ -106,7 +100,8 @@ impl Views {
             self.open_requests.try_acquire().map_err(|_| overloaded("too many requests are waiting"))?;
         let mut pause = FIRST_PAUSE;
         loop {
-            let outcome = attempt(self.pin(wanted).await?).await;
+            let pin = self.pin(wanted).await?;
+            let outcome = pin.rules.apply_to(attempt(pin)).await;
             let has_time = || Instant::now() + 2 * pause < wanted.deadline;
             match outcome {
                 Ok(answer) => return Ok(answer),
@@ -130,6 +125,7 @@ impl Views {
     async fn pin<'a>(&'a self, wanted: &'a Wanted) -> Result<Pin<'a>, ApiError> {
         loop {
             self.barriers.check_history()?;
+            wanted.check_rules(self.barriers.rules())?;
             self.barriers.seen().map_or(Ok(()), |seen| seen.check_kept(wanted))?;
             // Read before the wave begins, so these commits exist before its barrier.
             let (answered, rose) = *self.answered.lock();

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, CommitFault, CommitFaultKind, ErrorCode, Session};
-use tidemark_core::{Commit, Commits, Index, PerIndex};
+use tidemark_core::{Commit, Commits, Index, Level, PerIndex};
 use tokio::time::Instant;
+
+use crate::error::unavailable;
 
 /// For calls that take no `timeout_ms`, and may move many megabytes.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -16,6 +18,8 @@ pub struct Wanted {
     pub at: PerIndex<Option<Commit>>,
     /// Deletes that an earlier page saw, which must stay seen.
     pub seals: Commits,
+    /// The level by whose rules its text was read, if it has one. It fails if the log goes on to another.
+    pub rules: Option<Level>,
     pub max_staleness_ms: Option<u64>,
     pub tolerate_missing: u8,
     /// Whether to ask again when a shard is overloaded.
@@ -32,6 +36,7 @@ impl Wanted {
             session: none,
             at: PerIndex::default(),
             seals: none,
+            rules: None,
             max_staleness_ms: None,
             tolerate_missing: 0,
             waits_out_overload: false,
@@ -69,6 +74,13 @@ impl Wanted {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn check_rules(&self, current: Level) -> Result<(), ApiError> {
+        match self.rules.is_none_or(|own| own == current) {
+            true => Ok(()),
+            false => Err(unavailable("the cluster has just been upgraded; try again")),
+        }
     }
 
     pub(super) fn commits(&self, watermark: Commits) -> Commits {

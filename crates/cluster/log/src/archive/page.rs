@@ -7,9 +7,10 @@ use tidemark_core::{
     Commit, Timestamp,
     record::{BatchId, Record},
 };
+use tidemark_env::state_file::Version;
 
 /// The records of format 2 may have veils, and those of format 3 facts and drafts.
-pub(super) const VERSION: u32 = tidemark_core::Level::NEWEST.formats().log_archive as u32;
+pub(super) const VERSION: Version = Version::ByLevel(|it| it.log_archive);
 const SUFFIX: &str = ".records";
 
 /// Where a batch lies in this node's files.

@@ -7,10 +7,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future;
-use tidemark_core::{Commit, Commits, Index};
+use tidemark_core::{Commits, Index};
 use tidemark_wire::{
     Refusal,
-    log::{Action, GetHolds, GetLastEarlierCommit, Hold, Owner, Rejection},
+    log::{Action, GetHolds, Hold, Owner, Rejection},
 };
 use tokio::time::{Instant, sleep};
 
@@ -83,11 +83,6 @@ impl LogClient {
         let (mut whole, _) = self.holds_and_parts(&owner, deadline).await?;
         whole.sort_by_key(|hold| hold.expires);
         Ok(whole)
-    }
-
-    /// The last keyword commits that earlier releases made, and that their holds may keep. They never change.
-    pub async fn last_earlier_commit(&self, deadline: Instant) -> Result<Commit, Refusal> {
-        self.ask_leader(Index::Keyword, &GetLastEarlierCommit, deadline).await.reply
     }
 
     /// Releases the parts of holds that failed calls leave behind, whenever `is_on_duty`.

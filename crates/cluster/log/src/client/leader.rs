@@ -87,7 +87,12 @@ impl LogClient {
         copied: Option<Commit>,
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
-        self.order(index, Action::Follow { name: name.into(), copied }, deadline).await
+        let (name, newest) = (name.into(), self.env.program().newest);
+        let action = match copied {
+            Some(copied) => Action::FollowUpTo { name, copied, newest },
+            None => Action::Follow { name, copied },
+        };
+        self.order(index, action, deadline).await
     }
 
     pub(super) async fn order(

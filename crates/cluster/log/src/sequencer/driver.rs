@@ -13,7 +13,7 @@ use std::{
 };
 
 use tidemark_consensus::{Draft, Group, GroupId, Position, Voter, VoterClocks};
-use tidemark_core::{Commit, Index, Level, PutStamp, Timestamp};
+use tidemark_core::{Commit, Index, PutStamp, Timestamp};
 use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
     Refusal,
@@ -170,7 +170,7 @@ impl Driver {
             // has given up on may yet commit.
             last_stamped = time.max(newest.time.max(last_stamped).plus_millis(1));
             let tick = Tick {
-                level: Level::NEWEST,
+                level: self.map.borrow().level.rules,
                 index: self.index,
                 time: last_stamped,
                 since,

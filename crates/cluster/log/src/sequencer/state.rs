@@ -6,6 +6,7 @@ pub mod format1;
 pub mod format5;
 mod history;
 mod holds;
+mod levels;
 mod provenance;
 mod recoveries;
 mod refill;
@@ -21,7 +22,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
     Allowances, Commit, CommitStamp, Fence, Index, Level, Lifts, Numbering, Partition, PerIndex,
-    RankingHistory, ReadTerms, Timestamp, WholeThrough,
+    RankingHistory, ReadTerms, Since, Timestamp, WholeThrough,
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
     stored::or_default,
 };
@@ -39,6 +40,7 @@ use self::{
     clocks::Clocks,
     history::History,
     holds::Holds,
+    levels::Levels,
     provenance::{Loss, Provenance},
     recoveries::RecoveryBook,
     refill::RefillCauses,
@@ -103,6 +105,8 @@ pub struct Ticked {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct State {
+    /// Nothing reads it. It makes snapshots differ at the level that tests upgrade to.
+    rehearsed: Since<{ Level::REHEARSAL.number() }, u64>,
     newest: CommitStamp,
     history: History,
     retention: Retention,
@@ -137,11 +141,14 @@ pub struct State {
     /// The last commit that a release before 0.6.0 made. Snapshots of format 9 end before it.
     #[serde(deserialize_with = "or_default")]
     last_earlier_commit: Commit,
+    #[serde(deserialize_with = "or_default")]
+    levels: Levels,
 }
 
 impl State {
     pub fn tick(&mut self, mut tick: Tick) -> Ticked {
         let previous = self.newest;
+        tick.level = self.levels.at_least(tick.level);
         if tick.level >= Level::L6 && previous.commit == self.last_fourth_commit {
             self.upgrade_refill(tick.time.max(previous.time));
         }
@@ -200,6 +207,7 @@ impl State {
         } else {
             self.last_third_commit = commit;
         }
+        self.levels.note_commit(tick.level, previous.commit);
         if tick.level < Level::L7 {
             self.last_earlier_commit = commit;
         }
@@ -358,7 +366,15 @@ impl State {
                 self.holds.place(index, hold, readable, record.stamp.elapsed_ms.saturating_add(*ttl_ms))
             }
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
-            Action::Follow { name, copied } => self.history.follow(index, name, *copied),
+            Action::Follow { name, copied } => {
+                self.levels.followers.remove(name);
+                self.history.follow(index, name, *copied)
+            }
+            Action::FollowUpTo { name, copied, newest } => {
+                self.history.follow(index, name, Some(*copied))?;
+                self.levels.followers.insert(name.clone(), *newest);
+                Ok(())
+            }
             Action::ChangeRules(change) => {
                 self.change_orders(level, record, Some(Kinship::Stranger), |book, now| {
                     book.replay(change, now)
@@ -547,8 +563,8 @@ impl State {
         self.holds.list(owner)
     }
 
-    pub fn last_earlier_commit(&self) -> Commit {
-        self.last_earlier_commit
+    pub fn newest_level(&self) -> Level {
+        self.levels.newest
     }
 
     /// For a snapshot that a release before 0.5.0 wrote.
@@ -594,6 +610,8 @@ impl State {
             whole_through: self.recoveries.whole_through(self.provenance.loss.whole_through()),
             restored_at: self.provenance.door.restored_at,
             ranking: self.ranking.clone(),
+            level: self.levels.newest,
+            last_earlier_commit: self.last_earlier_commit.max(self.levels.last_of_earlier_rules),
             era: 0,
         }
     }
@@ -654,6 +672,8 @@ impl State {
             awaited: self.provenance.restored.awaited_writers(),
             ancestors: self.provenance.ancestors.clone(),
             followers: self.history.followers(),
+            level: self.levels.newest,
+            old_followers: self.levels.too_old_for_next(self.history.followers.keys()),
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{JoinError, Shared, membership::Membership};
+use super::{JoinError, Shared, levels, membership::Membership};
 use crate::checksum;
 use cancels::Cancels;
 
@@ -123,6 +123,12 @@ async fn publish(
     if !shared.rpc.set_cluster(map.cluster) {
         return Err(JoinError::ForeignFolder(source.clone()));
     }
+    if let Some(level) =
+        [map.level.spoken, map.level.rules].into_iter().find(|&it| !shared.env.program().speaks(it))
+    {
+        return Err(levels::refusal(&shared.env, level));
+    }
+    shared.env.learn_level(map.level.spoken);
     // The folder is tied to the cluster before the node can put any of the cluster's data in it.
     let voters =
         map.members.iter().filter(|member| member.voter).map(|member| member.address.clone()).collect();

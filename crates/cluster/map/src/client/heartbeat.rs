@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidemark_core::Since;
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
@@ -36,6 +37,8 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             was_draining = map.member(&shared.me.address).map_or(was_draining, |me| me.draining);
         }
         let heartbeat = Heartbeat {
+            rehearsed: Since(shared.start),
+            build: shared.env.program().into(),
             identity: shared.me.clone(),
             start: shared.start,
             map_version,

@@ -3,6 +3,7 @@
 mod era;
 mod follow;
 mod heartbeat;
+mod levels;
 mod membership;
 mod notes;
 mod witness;
@@ -10,6 +11,7 @@ mod witness;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -22,6 +24,7 @@ use tidemark_wire::{
         Callers, Claim, ClusterMap, GetCallers, GetVitals, Identity, NodeAction, Report, Role, TrimPoint,
         Vitals, WhichStart,
     },
+    upgrade::{GetUpgrade, Upgrade},
 };
 use tokio::{
     sync::{Notify, watch},
@@ -32,6 +35,9 @@ use crate::{AdminError, CALLS_WITHIN};
 use era::Era;
 use membership::Membership;
 use witness::Witness;
+
+/// A heartbeat, the map's way to the gateways, and their next poll.
+const NOTICED_WITHIN: Duration = Duration::from_secs(2);
 
 /// Why a node cannot be part of the cluster. Each needs an operator, so the node should exit.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -51,6 +57,8 @@ pub enum JoinError {
     UnknownFolder,
     #[error("cannot join through {0}: {1}")]
     Rejected(Address, LinkError),
+    #[error("{0}")]
+    Level(String),
     #[error(transparent)]
     Disk(Arc<StateFileError>),
 }
@@ -73,10 +81,12 @@ struct Shared {
     membership: Mutex<Option<Membership>>,
     remnants: membership::Remnants,
     witness: Witness,
-    /// Set once, by the first map that lists this node or by the reason that there will be none.
+    /// Set by the first map that lists this node, and by the reason that there will be no more.
     joined: watch::Sender<Option<Joined>>,
     report: Mutex<Report>,
     report_now: Notify,
+    /// When the report last changed its readiness, partition or claim.
+    ready_since: Mutex<Instant>,
     vitals: Mutex<Option<Vitals>>,
     trim_point: watch::Sender<TrimPoint>,
     /// The version of the leader's map at the last heartbeat, if that was answered.
@@ -109,7 +119,9 @@ impl MapClient {
             if !rpc.set_cluster(saved.cluster) {
                 return Err(JoinError::ForeignFolder(first_seed.clone()));
             }
+            levels::recall(&env).await?;
         }
+        let noted = env.level();
         let claim = if me.role == Role::Shard { Claim::Undecided } else { Claim::Nothing };
         let (seen_rosters, era) = tokio::join!(notes::load(&env, notes::VOTERS), Era::load(&env));
         let seen_rosters: SeenRosters = seen_rosters.unwrap_or_default();
@@ -131,6 +143,7 @@ impl MapClient {
             joined: watch::Sender::new(None),
             report: Mutex::new(Report { claim, ..Report::default() }),
             report_now: Notify::new(),
+            ready_since: Mutex::new(Instant::now()),
             vitals: Mutex::default(),
             trim_point: watch::Sender::default(),
             leader_version: watch::Sender::new(None),
@@ -155,6 +168,7 @@ impl MapClient {
         env.spawn(async move {
             let error = tokio::select! {
                 biased;
+                error = levels::follow(&shared.env, noted) => error,
                 error = heartbeat::run(&shared) => error,
                 error = follow::run(&shared) => error,
             };
@@ -181,6 +195,17 @@ impl MapClient {
         }
     }
 
+    /// Completes if the node can't be part of the cluster, now or later. It should then exit.
+    pub async fn refused(&self) -> JoinError {
+        let mut joined = self.0.joined.subscribe();
+        loop {
+            if let Some(Err(error)) = &*joined.borrow_and_update() {
+                return error.clone();
+            }
+            joined.changed().await.expect("the client holds the sender");
+        }
+    }
+
     /// Sets what the next heartbeats say. A change of readiness, partition or claim is sent at once.
     pub fn set_report(&self, report: Report) {
         self.update_report(|current| *current = report);
@@ -193,6 +218,7 @@ impl MapClient {
         let before = urgent(&report);
         change(&mut report);
         if urgent(&report) != before {
+            *self.0.ready_since.lock() = Instant::now();
             self.0.report_now.notify_one();
         }
     }
@@ -205,6 +231,12 @@ impl MapClient {
     pub async fn all_vitals(&self, deadline: Instant) -> BTreeMap<Address, Vitals> {
         let Some(leader) = self.0.leader.lock().clone() else { return BTreeMap::new() };
         self.0.rpc.call(&leader, &GetVitals, deadline).await.unwrap_or_default()
+    }
+
+    /// The nodes' programs and how far an upgrade is, or nothing if the map's leader does not answer.
+    pub async fn upgrade(&self, deadline: Instant) -> Option<Upgrade> {
+        let leader = self.0.leader.lock().clone()?;
+        self.0.rpc.call(&leader, &GetUpgrade, deadline).await.ok()
     }
 
     /// The nodes that the map's leader turns away until an operator adopts them, or none if it does not answer.
@@ -226,6 +258,30 @@ impl MapClient {
     /// What the node says of itself now. The map can be behind this, and stays behind while it has no leader.
     pub fn is_ready(&self) -> bool {
         self.0.report.lock().ready
+    }
+
+    /// Fails with the reason unless this node has all its data.
+    pub fn check_ready(&self) -> Result<(), String> {
+        match (self.0.has_joined(), self.is_ready()) {
+            (true, true) => Ok(()),
+            (true, false) => Err("this node is catching up".into()),
+            (false, _) => Err(format!("this node has not joined yet: {}", self.remedy())),
+        }
+    }
+
+    /// Fails with the reason unless this node is back in use, and any one node can be stopped.
+    pub fn check_safe_to_stop(&self) -> Result<(), String> {
+        self.check_ready()?;
+        if self.0.ready_since.lock().elapsed() < NOTICED_WITHIN {
+            return Err("this node has only just become ready".into());
+        }
+        let Some(Ok(map)) = self.0.joined.borrow().clone() else { return Err("this node is exiting".into()) };
+        let map = map.borrow().clone();
+        let is_current = self.0.leader_version.borrow().is_some_and(|version| version <= map.version);
+        if !is_current || self.0.answered.lock().elapsed() > NOTICED_WITHIN {
+            return Err("this node's map of the cluster may be out of date".into());
+        }
+        crate::stopping::check_whole(&map)
     }
 
     /// What the leader last said may be trimmed. It falls back, even to zero, when replicas are lost.
@@ -273,6 +329,10 @@ impl MapClient {
 
     pub fn identity(&self) -> &Identity {
         &self.0.me
+    }
+
+    pub(crate) fn env(&self) -> &Env {
+        &self.0.env
     }
 
     pub(crate) fn rpc(&self) -> &Rpc {

@@ -13,6 +13,8 @@ pub(super) const VOTERS: &str = "voters";
 pub(super) const ERA: &str = "era";
 /// The shards that a shard or log node would tell a recovery of.
 pub(super) const SHARDS: &str = "shards";
+/// The cluster's level, once an upgrade has raised it.
+pub(super) const LEVEL: &str = "level";
 const VERSION: u32 = 1;
 
 pub(super) async fn load<T: DeserializeOwned + Send + 'static>(env: &Env, path: &'static str) -> Option<T> {

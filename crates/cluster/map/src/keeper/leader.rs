@@ -68,6 +68,9 @@ impl Keeper {
 
     async fn decide_in_rounds(&self) -> Infallible {
         loop {
+            if let Err(error) = self.advance_level(Instant::now() + PROPOSE_TIMEOUT).await {
+                tracing::debug!(%error, "the level was not changed");
+            }
             if let Err(error) =
                 self.change(Instant::now() + PROPOSE_TIMEOUT, |roster| self.decide(roster)).await
             {

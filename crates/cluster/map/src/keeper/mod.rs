@@ -4,6 +4,7 @@ mod acquaintances;
 mod admission;
 mod callbacks;
 mod leader;
+mod levels;
 mod veterans;
 
 use std::{
@@ -25,6 +26,7 @@ use tidemark_wire::{
     },
     receipts::{CompleteRing, ReceiptKey},
     splits::{BeginSplit, CancelSplit},
+    upgrade::{GetUpgrade, RaiseLevel},
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -85,10 +87,13 @@ impl Keeper {
         keeper.route(router, Self::begin_split);
         keeper.route(router, Self::cancel_split);
         keeper.route(router, Self::complete_ring);
+        keeper.route(router, |keeper, _: GetUpgrade, _| async move { keeper.upgrade() });
+        keeper.route(router, Self::raise_level);
         let rpc = keeper.client.rpc();
         router.pass_on::<Heartbeat>(rpc).pass_on::<WhichStart>(rpc).pass_on::<CompleteRing>(rpc);
         router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc).pass_on::<Adopt>(rpc);
         router.pass_on::<BeginSplit>(rpc).pass_on::<CancelSplit>(rpc);
+        router.pass_on::<GetUpgrade>(rpc).pass_on::<RaiseLevel>(rpc);
         env.spawn(keeper.clone().lead());
         Ok(keeper)
     }
@@ -256,7 +261,8 @@ impl Keeper {
     async fn init(self: Arc<Self>, request: InitCluster, context: Context) -> Result<InitOutcome, Refusal> {
         admin::check_settings(&request.settings).map_err(Refusal::Invalid)?;
         self.check_leading()?;
-        if self.group.commit(&Command::Init(request), context.deadline).await?.0 {
+        let init = Command::InitAt(request, self.client.env().program().newest);
+        if self.group.commit(&init, context.deadline).await?.0 {
             return Ok(InitOutcome::Created);
         }
         self.read(|history| InitOutcome::AlreadyExists(history.roster.settings.clone()))
@@ -290,6 +296,9 @@ impl Keeper {
 
     async fn begin_split(self: Arc<Self>, request: BeginSplit, context: Context) -> Result<(), Refusal> {
         self.check_heard_all()?;
+        if self.read(|history| history.level.rules < history.level.spoken)? {
+            return Err(Refusal::Invalid("an upgrade is being finished; wait for its end".into()));
+        }
         self.obey(context, |roster, _| plan::splits::begin(roster, request.partitions)).await
     }
 

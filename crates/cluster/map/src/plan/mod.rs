@@ -1,6 +1,7 @@
 //! The leader's decisions, as pure functions of the roster and of what it has heard.
 
 mod copies;
+pub(crate) mod levels;
 mod observations;
 mod served;
 mod shards;

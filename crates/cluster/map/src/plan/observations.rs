@@ -104,7 +104,11 @@ impl Observations {
 
     /// The last report of a node, however old.
     pub(super) fn last_report(&self, address: &Address) -> Option<&Report> {
-        self.heard.get(address).map(|heard| &heard.heartbeat.report)
+        self.last_heartbeat(address).map(|heartbeat| &heartbeat.report)
+    }
+
+    pub(super) fn last_heartbeat(&self, address: &Address) -> Option<&Heartbeat> {
+        self.heard.get(address).map(|heard| &heard.heartbeat)
     }
 
     /// The furthest that the log may have been trimmed with a partition's leave, if that is known yet.

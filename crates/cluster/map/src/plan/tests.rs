@@ -8,6 +8,8 @@ use tidemark_wire::map::{Claim, Identity, Member, Report, Settings, TrimPoint};
 use super::*;
 
 mod disks;
+#[cfg(debug_assertions)]
+mod levels;
 mod phases;
 mod trims;
 
@@ -56,6 +58,8 @@ impl Cluster {
             self.running.insert(
                 name.into(),
                 Heartbeat {
+                    rehearsed: Default::default(),
+                    build: Default::default(),
                     identity,
                     start: 1,
                     map_version: 0,

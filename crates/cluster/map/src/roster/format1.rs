@@ -89,6 +89,7 @@ impl From<History> for super::History {
             checksum,
             ring: Default::default(),
             left_out: Default::default(),
+            level: Default::default(),
             forced_at: Default::default(),
         }
     }

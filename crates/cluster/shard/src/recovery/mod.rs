@@ -105,7 +105,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         };
         match ended {
             Ended::Empty => {}
-            Ended::Reassigned | Ended::Replacing(..) => {
+            Ended::Reassigned | Ended::Replacing(..) | Ended::NewWords => {
                 tracing::info!(reason = %ended, "the shard has stopped serving")
             }
             _ => tracing::warn!(reason = %ended, "the shard has stopped serving"),
@@ -116,6 +116,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
             ended,
             Ended::Recovered
                 | Ended::Rejoined
+                | Ended::NewWords
                 | Ended::Replacing(..)
                 | Ended::Diverged(..)
                 | Ended::Store(StoreError::Io { .. } | StoreError::FailedRead { .. })
@@ -123,7 +124,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         unsettled = keeps_files.then_some(partition);
         shard.debts.set_store_spent(!keeps_files);
         match ended {
-            Ended::Reassigned | Ended::Recovered | Ended::Rejoined => {}
+            Ended::Reassigned | Ended::Recovered | Ended::Rejoined | Ended::NewWords => {}
             Ended::Replacing(swap, goal) => {
                 just_cleaned = rewriting::replace_file(shard, partition, *swap, goal).await
             }
@@ -145,7 +146,11 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
 fn store_config(shard: &Shard, slots: SlotRange) -> StoreConfig {
     let map = shard.map();
     let config = StoreConfig::new(slots, map.settings.dense_dims.into(), map.settings.token_dims.into());
-    StoreConfig { is_first_trainer: slots == map.slots(0.into()), ..config }
+    StoreConfig {
+        level: map.level.words_of(&shard.address),
+        is_first_trainer: slots == map.slots(0.into()),
+        ..config
+    }
 }
 
 /// The files may be the last copy of saved writes, so nothing is done with them until an operator forces a recovery.
@@ -215,6 +220,7 @@ async fn serve(shard: &Shard, replica: &Arc<Replica>, cleaned: Option<Cleaned>) 
         become_ready(shard, replica).boxed(),
         ancestry::watch(shard, replica).boxed(),
         upkeep::report(shard, replica).boxed(),
+        migration::until_turn(shard, replica).boxed(),
         upkeep::scrub(shard, replica).boxed(),
         erasure::erase(shard, replica, cleaned).boxed(),
         training::train(shard, replica).boxed(),
@@ -232,6 +238,7 @@ async fn serve(shard: &Shard, replica: &Arc<Replica>, cleaned: Option<Cleaned>) 
 
 async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool, cleaned: Option<Cleaned>) -> Ended {
     tracing::info!(partition = replica.partition.number, commits = %replica.state().applied, "opened the store");
+    shard.membership.update_report(|report| report.words = replica.store.level().formats().words);
     let replica = Arc::new(replica);
     // With parcels, the shard shows what they wait for instead.
     if must_rejoin || !has_parcels(shard).await {

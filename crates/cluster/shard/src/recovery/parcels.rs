@@ -13,13 +13,13 @@ use tidemark_core::{
 };
 use tidemark_env::{
     Disk,
-    state_file::{self, StateFileError},
+    state_file::{self, StateFileError, Version},
 };
 use tidemark_store::FirstArrivals;
 
 const FOLDER: &str = "handover";
 /// The third and fourth differ only in having fewer kinds of [`Contents`].
-const VERSION: u32 = tidemark_core::Level::NEWEST.formats().parcel as u32;
+const VERSION: Version = Version::ByLevel(|it| it.parcel);
 /// It lacks [`Parcel::last_commit`], as does the first.
 const UNDATED_VERSION: u32 = 2;
 /// Its puts have no stamps.

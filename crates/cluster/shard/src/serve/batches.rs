@@ -7,7 +7,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidemark_core::View;
+use tidemark_core::{Level, View};
 use tidemark_env::{Batch, Kind, Lane, Unserved};
 use tidemark_rpc::{PartSender, Router};
 use tidemark_store::Store;
@@ -70,6 +70,7 @@ pub(super) fn load(shard: &Shard, replica: &Replica, arrived: Instant) -> Load {
     let searches = shard.env.load(Lane::Search);
     Load {
         applied: replica.state().applied,
+        level: replica.store.level(),
         queue_wait: searches.wait,
         wait_per_search: searches.wait_per_job,
         held: arrived.elapsed(),
@@ -139,32 +140,39 @@ fn full_slice(answers: &[Answer]) -> Option<usize> {
     })
 }
 
-/// Decodes a call, and waits until the replica has its commits, under the caller's history.
+/// Decodes a call, and waits until the replica has its commits, under the caller's history. Also returns whose rules it follows.
 async fn checked<C: ShardCall>(
     replica: &Replica,
     call: &[u8],
     needs: Needs<C>,
     deadline: Instant,
-) -> Result<C, Refusal> {
-    let Guarded::<C> { history, fence, call } = shard::decode(call)
+) -> Result<(C, Level), Refusal> {
+    let Guarded::<C> { history, fence, rules, call } = shard::decode(call)
         .ok_or_else(|| Refusal::Invalid(format!("a request for method {} is malformed", C::METHOD)))?;
+    let rules = rules.unwrap_or(replica.store.level());
+    if rules > Level::LAST || !rules.has_words_of(replica.store.level()) {
+        return Err(Refusal::NotReady(format!("the shard does not have the words of level {rules}")));
+    }
     let mut needs = needs(&call);
     needs.at.keyword = needs.at.keyword.max(fence);
     replica.reach(needs.at, needs.seals.merge(history.map(|(commit, _)| *commit)), deadline).await?;
     match history.iter().find(|&(index, &(commit, hash))| replica.contradicts(index, commit, hash)) {
         Some((index, &(commit, _))) => Err(Refusal::Diverged { index, commit }),
-        None => Ok(call),
+        None => Ok((call, rules)),
     }
 }
 
 fn job<C: ShardCall>(
     shard: &Shard,
     replica: &Replica,
-    call: C,
+    (call, rules): (C, Level),
     run: Run<C>,
 ) -> impl FnOnce(&dyn Fn() -> bool) -> Result<Bytes, Refusal> + use<C> {
     let (store, meter) = (replica.store.clone(), shard.meter.clone());
-    move |stop| Ok(shard::encode(&run(&call, Job { store: &store, meter: &meter, stop })?))
+    move |stop| {
+        let reply = rules.apply(|| run(&call, Job { store: &store, meter: &meter, stop }))?;
+        Ok(shard::encode(Level::in_force(), &reply))
+    }
 }
 
 fn refusal(unserved: Unserved) -> Result<Bytes, Refusal> {

@@ -1,7 +1,7 @@
 //! The texts and fields of a segment, which every release has stored alike. All its other sections follow from them.
 
 use bytes::Bytes;
-use tidemark_core::Level;
+use tidemark_core::Formats;
 use tidemark_segment::{Damaged, Sections};
 
 use super::{Column, FIELDS, TEXTS};
@@ -9,11 +9,10 @@ use crate::content;
 
 /// The section that says by which rules a segment's words were split and laid out. It begins with their number.
 pub(super) const RULES: &str = "k.rules";
-pub(super) const NEWEST_RULES: u8 = Level::NEWEST.formats().words;
 
 /// Whether a segment can be opened as it is. Any other must be built again from its [`StoredTexts`].
-pub fn has_newest_rules(sections: &Sections) -> bool {
-    sections.get(RULES).is_ok_and(|section| section.first() == Some(&NEWEST_RULES))
+pub fn has_rules_in_force(sections: &Sections) -> bool {
+    sections.get(RULES).is_ok_and(|section| section.first() == Some(&Formats::in_force().words))
 }
 
 pub struct StoredTexts {

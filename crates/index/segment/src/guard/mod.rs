@@ -41,6 +41,7 @@ use fitting::Fitting;
 pub(crate) use paging::read_uncached;
 use parking_lot::Mutex;
 pub use reads::{checked, checked_apart, checked_in_order, undecodable, verify_reads};
+use tidemark_core::Level;
 use tidemark_env::Disk;
 
 /// Each page-in adds one to the count of recent ones, and each check takes one away. Above this, data counts as being
@@ -55,6 +56,8 @@ const NEVER: u64 = u64::MAX;
 /// Knows whether any of a store's files has been found damaged, and whether they are being paged in.
 pub struct Guard {
     disk: Arc<dyn Disk>,
+    /// One whose words the files have.
+    pub level: Level,
     /// With the error, if the file could not be read at all.
     damaged: OnceLock<(String, Option<io::Error>)>,
     /// The clock by which a page counts as lately used.
@@ -81,10 +84,12 @@ struct Busy {
 }
 
 impl Guard {
+    /// For files that have the words of the level in force.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let busy = Busy { last_page_ins: disk.page_ins().unwrap_or(0).into(), ..Busy::default() };
         let (damaged, tick, is_paging, opened_files, is_memory_short, opened, fitting) = Default::default();
-        Self { disk, damaged, tick, is_paging, opened_files, is_memory_short, opened, fitting, busy }
+        let level = Level::in_force();
+        Self { disk, level, damaged, tick, is_paging, opened_files, is_memory_short, opened, fitting, busy }
     }
 
     /// The path of the first such file.

@@ -106,7 +106,7 @@ impl<F: IndexFormat> IndexStore<F> {
         self.write_codebooks(&snapshot.assignments, &mut saved)?;
         let assignments = snapshot.assignments.history.clone();
         let codebooks = snapshot.assignments.codebooks.keys().copied().collect();
-        let (erased, empty) = (saved.manifest.erased, Manifest::empty(self.config.shape));
+        let (erased, empty) = (saved.manifest.erased, Manifest::empty(&self.config));
         let waiver_times = self.waiver_times.lock().clone();
         let manifest = Manifest { timeline, assignments, codebooks, erased, waiver_times, ..empty };
         self.write_manifest(manifest, &mut saved)?;

@@ -7,7 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Index, Level};
+use tidemark_core::{Commit, Index};
+use tidemark_env::state_file::Version;
 use tidemark_env::{
     Disk, File,
     disk::{ends_in_checksum, folder_of},
@@ -16,13 +17,15 @@ use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Assignment, Generation};
 
 use super::WaiverTimes;
-use crate::{Store, StoreError, config::Shape, retention::Retention, timeline::Timeline, tombstones};
+use crate::{
+    Store, StoreConfig, StoreError, config::Shape, retention::Retention, timeline::Timeline, tombstones,
+};
 
 pub const FOLDER: &str = "store";
 /// Of manifests and codebook files. Segments carry their own. Version 2 is laid out as 1 is, but may name files that
 /// a program which reads only version 1 would take for damaged. Version 3 adds the waivers' times, version 4 `cooled`,
 /// and version 5 `words`.
-pub const VERSION: u32 = Level::NEWEST.formats().manifest as u32;
+pub const VERSION: Version = Version::ByLevel(|it| it.manifest);
 
 /// One checkpoint of one index. Replacing this file is what makes the checkpoint happen.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,17 +46,15 @@ pub struct Manifest {
     /// The segments rely on the cold store for the tombstones up to this commit.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     pub cooled: Commit,
-    /// The rules for words that all its keyword segments have. Until then it is an earlier number, or 0.
+    /// The rules for words that all its keyword segments have, or 0 if they may differ.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     pub words: u8,
 }
 
 impl Manifest {
-    pub const NEWEST_WORDS: u8 = Level::NEWEST.formats().words;
-
-    pub fn empty(shape: Shape) -> Self {
+    pub fn empty(config: &StoreConfig) -> Self {
         Self {
-            shape,
+            shape: config.shape,
             timeline: Timeline::default(),
             retention: Retention::default(),
             segments: Vec::new(),
@@ -62,7 +63,7 @@ impl Manifest {
             erased: Commit::ZERO,
             waiver_times: WaiverTimes::default(),
             cooled: Commit::ZERO,
-            words: Self::NEWEST_WORDS,
+            words: config.level.formats().words,
         }
     }
 

@@ -21,7 +21,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, Level};
 use tidemark_env::{Disk, state_file};
 use tidemark_keyword::StoredTexts;
 use tidemark_requests::Migration;
@@ -46,17 +46,30 @@ const THREAD_BYTES: u64 = 40 * PART_BYTES as u64;
 
 impl Store {
     /// Brings the keyword files up to date, as [`Self::open`] does, within about `memory_bytes`. It calls `report` as it
-    /// goes, but not at all if nothing is to be done. No store may be open on the disk.
+    /// goes, but not at all if nothing is to be done. No store may be open on the disk. Returns the level of their words.
     pub fn migrate(
         disk: &Arc<dyn Disk>,
         config: &StoreConfig,
         memory_bytes: Option<u64>,
         report: &(dyn Fn(Migration) + Sync),
-    ) -> Result<(), StoreError> {
+    ) -> Result<Level, StoreError> {
         let manifest = read_manifest(&**disk, Index::Keyword, config)?;
-        if manifest.words == Manifest::NEWEST_WORDS {
-            return Ok(());
+        match config.level.through(Level::LAST).find(|level| level.formats().words == manifest.words) {
+            Some(level) => Ok(level),
+            None => {
+                config.level.apply(|| Self::rebuild_all(disk, config, manifest, memory_bytes, report))?;
+                Ok(config.level)
+            }
         }
+    }
+
+    fn rebuild_all(
+        disk: &Arc<dyn Disk>,
+        config: &StoreConfig,
+        manifest: Manifest,
+        memory_bytes: Option<u64>,
+        report: &(dyn Fn(Migration) + Sync),
+    ) -> Result<(), StoreError> {
         // No file is changed in a store that can't be opened, as when one is damaged or of a later version.
         let mut paths = Vec::new();
         for index in Index::ALL {
@@ -81,11 +94,18 @@ impl Store {
         let rows = count(&files);
         files.retain(|file| file.is_old);
         migrator.note(|progress| *progress = Migration { rows, rows_left: count(&files), lacking_bytes: 0 });
+        let save = |words| {
+            let (path, manifest) =
+                (files::manifest_path(Index::Keyword), Manifest { words, ..manifest.clone() });
+            state_file::save(&**disk, &path, files::VERSION, &manifest).map_err(StoreError::io(&path))
+        };
+        // After a crash the store may be opened at the earlier level, as when its disk has moved to another shard.
+        if let Some(first) = files.first().filter(|_| manifest.words != 0) {
+            migrator.room_for(&first.path, &first.sections)?;
+            save(0)?;
+        }
         files.into_iter().try_for_each(|file| migrator.rebuild(file))?;
-
-        let path = files::manifest_path(Index::Keyword);
-        let manifest = Manifest { words: Manifest::NEWEST_WORDS, ..manifest };
-        state_file::save(&**disk, &path, files::VERSION, &manifest).map_err(StoreError::io(&path))
+        save(config.level.formats().words)
     }
 }
 
@@ -122,21 +142,27 @@ impl Migrator<'_> {
                 return Ok(None);
             }
             let rows = Catalog::open(&sections).map_err(StoreError::damaged(&path))?.keys().len() as u32;
-            Ok(Some(File { is_old: !tidemark_keyword::has_newest_rules(&sections), path, sections, rows }))
+            Ok(Some(File { is_old: !tidemark_keyword::has_rules_in_force(&sections), path, sections, rows }))
         })?
     }
 
-    fn rebuild(&self, File { path, sections, .. }: File) -> Result<(), StoreError> {
+    /// The size that a file may have once it is rebuilt, and the free bytes, if those are enough.
+    fn room_for(&self, path: &str, sections: &Sections) -> Result<(u64, u64), StoreError> {
         // Today's rules mark more words than earlier ones did.
         let new_bytes = sections.size() + sections.size() / 8;
-        let free_bytes = self.disk.space().map_err(StoreError::io(&path))?.free_bytes;
+        let free_bytes = self.disk.space().map_err(StoreError::io(path))?.free_bytes;
         if free_bytes < new_bytes {
             self.note(|progress| progress.lacking_bytes = new_bytes - free_bytes);
             let cause = format!(
                 "rebuilding it for this version needs {new_bytes} free bytes, and the disk has {free_bytes}"
             );
-            return Err(StoreError::io(&path)(io::Error::new(io::ErrorKind::StorageFull, cause)));
+            return Err(StoreError::io(path)(io::Error::new(io::ErrorKind::StorageFull, cause)));
         }
+        Ok((new_bytes, free_bytes))
+    }
+
+    fn rebuild(&self, File { path, sections, .. }: File) -> Result<(), StoreError> {
+        let (new_bytes, free_bytes) = self.room_for(&path, &sections)?;
         // Each part repeats the common words.
         let parts_bytes = new_bytes + new_bytes / 2;
         let spills = parts_bytes > self.most_kept_bytes && free_bytes >= new_bytes + parts_bytes;

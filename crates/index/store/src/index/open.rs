@@ -130,7 +130,7 @@ pub(super) fn read_manifest(
         None if has_segments(disk, index)? => {
             Err(StoreError::Damaged { file: path, cause: "it is missing".into() })
         }
-        None => Ok(Manifest::empty(config.shape)),
+        None => Ok(Manifest::empty(config)),
     }
 }
 

@@ -190,9 +190,10 @@ pub(super) fn spread<T: Send, R: Send + 'static>(
     items.sort_by_cached_key(|(_, item)| Reverse(weight(item)));
     let threads = threads.min(items.len());
     let (queue, results) = (Mutex::new(items.into_iter()), Mutex::new(Vec::new()));
+    let level = tidemark_core::Level::in_force();
     let serve = || {
         for (place, item) in std::iter::from_fn(|| queue.lock().next()) {
-            let result = tidemark_segment::checked_in_order(|| work(item));
+            let result = tidemark_segment::checked_in_order(|| level.apply(|| work(item)));
             results.lock().push((place, result));
         }
     };

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use tidemark_core::Index;
+use tidemark_core::{Index, Level};
 use tidemark_requests::ReadError;
 use tidemark_segment::{Damaged, Guard};
 
@@ -12,7 +12,9 @@ use crate::{Store, StoreError, formats::IndexFormat, store::with_index};
 /// Runs a job, and throws its result away if any file has been found damaged, by this job or another.
 pub fn checked<T>(guard: &Guard, job: impl FnOnce() -> T) -> Result<T, StoreError> {
     ensure_sound(guard)?;
-    let result = tidemark_segment::checked(job);
+    // While replicas take turns to rebuild, the cluster's level has other words than this store.
+    let level = Some(Level::in_force()).filter(|it| it.has_words_of(guard.level)).unwrap_or(guard.level);
+    let result = level.apply(|| tidemark_segment::checked(job));
     ensure_sound(guard).map(|()| result)
 }
 

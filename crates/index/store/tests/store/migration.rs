@@ -66,7 +66,10 @@ impl Aged {
 
     fn migrate(&self) -> (Result<(), StoreError>, Vec<Migration>) {
         let (disk, notes): (Arc<dyn Disk>, _) = (Arc::new(self.disk.clone()), Mutex::new(Vec::new()));
-        (Store::migrate(&disk, &eager_config(), None, &|it| notes.lock().push(it)), notes.into_inner())
+        (
+            Store::migrate(&disk, &eager_config(), None, &|it| notes.lock().push(it)).map(drop),
+            notes.into_inner(),
+        )
     }
 }
 

@@ -25,6 +25,7 @@ mod paragraphs;
 mod pieces;
 mod ranges;
 mod reader;
+mod rehearsal;
 mod sections;
 mod titles;
 mod unicode;
@@ -37,6 +38,7 @@ pub(crate) use nominative::{EARLY_REPORTERS, nominative_end};
 pub(crate) use pages::{MAX_PRINTED_WORDS, page_mark_end, starred_end};
 pub(crate) use ranges::{blocks_with, is_implied};
 use reader::Reader;
+use rehearsal::Respeller;
 
 /// One word, with where it stood in the text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,19 +53,19 @@ pub struct Word<'a> {
     pub end: usize,
 }
 
-/// Reads a text's words in order, without allocating for each.
-pub struct Words<'a>(Reader<'a>);
+/// Reads a text's words in order, by the rules of the level in force, without allocating for each.
+pub struct Words<'a>(Reader<'a>, Respeller);
 
 impl<'a> Words<'a> {
     /// The longest word that [`Self::read_ordinary`] takes.
     pub const ORDINARY_BYTES: usize = 12;
 
     pub fn new(text: &'a str) -> Self {
-        Self(Reader::of_filing(text))
+        Self(Reader::of_filing(text), Respeller::new())
     }
 
     pub(crate) fn of_query(text: &'a str) -> Self {
-        Self(Reader::of_query(text))
+        Self(Reader::of_query(text), Respeller::new())
     }
 
     #[inline]
@@ -73,14 +75,16 @@ impl<'a> Words<'a> {
 
     #[inline]
     pub fn next_with_marks(&mut self) -> Option<(Word<'_>, Marks)> {
-        self.0.next_with_marks()
+        self.0.next_with_marks().map(|(word, marks)| (self.1.respell(word), marks))
     }
 
     /// Visits the [heads](Word::head) of the next words, for as long as they are ordinary ones, which have no
     /// marks. It may stop sooner, so call it before each [`Self::next_word`] or [`Self::next_with_marks`].
     #[inline(always)]
     pub fn read_ordinary(&mut self, visit: impl FnMut(u128)) {
-        if let Some(run) = self.0.ordinary_run() {
+        if !self.1.is_on()
+            && let Some(run) = self.0.ordinary_run()
+        {
             run.read(visit);
         }
     }

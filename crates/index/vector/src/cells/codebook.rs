@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
-use tidemark_core::{Level, limits::MAX_DIMS};
+use tidemark_core::{Formats, Level, limits::MAX_DIMS};
 use tidemark_segment::{Damaged, SectionWriter, Sections};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
@@ -39,9 +39,9 @@ const HINT_CELLS: usize = 256;
 const TIGHT_LEVEL: u8 = 136;
 const WIDE_HINT_CELLS: usize = 1024;
 
-/// The version that the trainer makes. Under an earlier one every search is exact, but rows are still filed as they were then,
+/// The oldest version that a cluster which runs this program may be using. Under an earlier one every search is exact, but rows are still filed as they were then,
 /// since replicas that replay an old log must agree on the cells that a move begins from.
-pub(crate) const NEWEST_VERSION: u32 = Level::NEWEST.formats().codebook as u32;
+const CURRENT_VERSION: u32 = Level::OLDEST.formats().codebook as u32;
 /// From this version on, rows have sketches,
 const SKETCHED_VERSION: u32 = 2;
 /// and from this one, the codebook has [`Rules`].
@@ -181,7 +181,7 @@ impl Codebook {
         let sections = Sections::open(bytes.clone())?;
         let (header, _) =
             Header::read_from_prefix(&sections.get(HEADER)?).map_err(|_| Damaged::Malformed(HEADER))?;
-        if header.version.get() > NEWEST_VERSION {
+        if header.version.get() > Formats::READABLE.codebook.into() {
             return Err(Damaged::Newer(header.version.get()));
         }
         let (rows, dims) = (sections.get(CENTROIDS)?, header.dims.get() as usize);
@@ -223,9 +223,14 @@ impl Codebook {
         Generation(self.header.generation.get())
     }
 
-    /// Whether it has the version that the trainer makes.
+    /// Whether searches go by its cells.
     pub fn is_current(&self) -> bool {
-        self.header.version.get() == NEWEST_VERSION
+        self.header.version.get() >= CURRENT_VERSION
+    }
+
+    /// Whether it has the version that the trainer makes, which is that of the cluster's level.
+    pub(crate) fn is_up_to_date(&self) -> bool {
+        self.header.version.get() >= Formats::in_force().codebook.into()
     }
 
     pub fn dims(&self) -> usize {

@@ -11,7 +11,7 @@ pub(crate) mod stopping;
 pub use assignment::{Assignment, Effect, Moved};
 pub(crate) use centroids::Centroids;
 pub use codebook::{Codebook, Codebooks};
-pub(crate) use codebook::{MOST_CELLS, NEWEST_VERSION, Rules};
+pub(crate) use codebook::{MOST_CELLS, Rules};
 pub use directive::Directive;
 pub use generation::Generation;
 pub(crate) use probes::{LEVELS, Ruler, count_levels};

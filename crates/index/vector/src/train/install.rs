@@ -6,7 +6,7 @@ use tidemark_core::SlotRange;
 use super::{Sample, Stop, k_means, mean, quantile, trainer::MOST_CELLS, trial::Trial};
 use crate::{
     Codebook, Directive, Generation, Reach,
-    cells::{Centroids, NEWEST_VERSION, Rules},
+    cells::{Centroids, Rules},
     kernel::BLOCK_CELLS,
 };
 
@@ -121,7 +121,7 @@ pub(super) fn install(
         second_below: quantile(&mut fits, SECOND_SHARE),
         most_stretch: Some(LENGTH_ERROR * quantile(&mut stretches, 1.0 - LONG_SHARE)),
         scatter: None,
-        version: NEWEST_VERSION,
+        version: tidemark_core::Formats::in_force().codebook.into(),
         trained_cells: cells,
     };
     let under = |rules| {

@@ -172,7 +172,7 @@ impl Trainer {
         if generation == Generation(0) && is_premature {
             return None;
         }
-        let Some((codebook, rules)) = codebook.filter(|it| it.is_current()).zip(rules) else {
+        let Some((codebook, rules)) = codebook.filter(|it| it.is_up_to_date()).zip(rules) else {
             let tolerance = rules.map_or(0.0, |rules| rules.tolerance);
             return self.retrain(corpus, generation, tolerance, now, stop);
         };

@@ -39,7 +39,10 @@ impl Oracle {
                 let held = matches!(search.kind, SearchKind::Repeat { held: true, .. });
                 let expired = failure.code() == Some(ErrorCode::ViewExpired);
                 require!(!(held && expired), Repeatable, "held commits expired: {failure}");
-                return self.refusal(failure, search.kind.at(), call.received);
+                let is_page = matches!(search.kind, SearchKind::Page(_));
+                let is_upgraded =
+                    is_page && failure.to_string().contains(tidemark_api::CURSOR_BEFORE_UPGRADE);
+                return self.refusal(failure, search.kind.at().filter(|_| !is_upgraded), call.received);
             }
         };
         let at = answer.at();

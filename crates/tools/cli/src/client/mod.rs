@@ -10,6 +10,7 @@ mod filter;
 mod follow;
 pub mod hold;
 pub mod import;
+mod level;
 mod listed;
 pub mod lost_batches;
 pub mod open;

@@ -57,6 +57,7 @@ fn describe(status: &Status) -> String {
             or_dash(node.lag_ms.map(|lag| format!("{lag} ms"))),
             or_dash(node.disk_free_bytes.map(HumanBytes)),
             or_dash(node.warnings),
+            or_dash(node.version.as_deref().map(inert)),
             match (node.draining, node.drained) {
                 (_, true) => format!("{}, drained", node.state),
                 (true, _) => format!("{}, draining", node.state),
@@ -80,7 +81,19 @@ fn describe(status: &Status) -> String {
         table(["index", "documents", "saved", "readable", "oldest", "lag", "source time", "leader"], indexes),
         table(["vectors", "dimensions", "bits", "model"], vectors),
         table(
-            ["node", "role", "partition", "zone", "queue", "delay", "lag", "disk free", "warnings", "state"],
+            [
+                "node",
+                "role",
+                "partition",
+                "zone",
+                "queue",
+                "delay",
+                "lag",
+                "disk free",
+                "warnings",
+                "version",
+                "state",
+            ],
             nodes,
         ),
     ];
@@ -102,6 +115,7 @@ fn describe(status: &Status) -> String {
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_lost_batches(index, of)));
     parts.extend(describe_archive(status));
+    parts.push(super::level::describe(status));
     parts.extend(status.nodes.iter().filter_map(describe_migration));
     parts.extend(status.split.as_ref().map(describe_split));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_late_writer(index, of)));
@@ -216,6 +230,8 @@ mod tests {
             zone: None,
             disk_bytes: None,
             migration: None,
+            version: None,
+            newest_level: None,
             queue_wait_ms: None,
             delay_ms: None,
             lag_ms: None,

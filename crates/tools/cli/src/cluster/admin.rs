@@ -7,7 +7,7 @@ use tidemark_wire::{Address, map::NodeAction};
 use super::{
     backup::WHOLE_AUDIT_LOG,
     link::{self, CallerArgs},
-    split,
+    split, upgrade,
 };
 use crate::client::{lost_batches, output::print};
 
@@ -28,6 +28,9 @@ pub enum Command {
     },
     /// Split every partition while the cluster serves, on shards that have joined
     Split(split::Args),
+    /// End an upgrade of one node at a time
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// List the batches of puts that no running log node has, or give them up so that their index can go on
     LostBatches(lost_batches::Args),
     /// Let a majority of the voters go on without the others, after one of that majority has crashed or lost power
@@ -80,6 +83,7 @@ pub async fn run(command: Command) -> Result<()> {
             print("Saved. `tidemark status` shows which log nodes vote.")
         }
         Command::Split(args) => split::run(args).await,
+        Command::Upgrade(command) => upgrade::run(command).await,
         Command::LostBatches(args) => lost_batches::run(args).await,
         Command::TrustDisks { caller } => {
             let (_env, rpc, deadline) = caller.connect()?;

@@ -85,7 +85,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Create { place, follow, caller } => {
             let archive = Archive::create(&place.location, caller.timeout)?;
             let cluster = connect(&caller).await?;
-            let backup = tidemark_backup::create(&cluster, archive, &progress()).await?;
+            let backup = cluster.at_level(tidemark_backup::create(&cluster, archive, &progress())).await?;
             print(contents(&backup))?;
             if follow {
                 return keep_following(&cluster, backup).await;
@@ -96,7 +96,7 @@ pub async fn run(command: Command) -> Result<()> {
             let backup = place.open(caller.timeout).await?;
             let cluster = connect(&caller).await?;
             match once {
-                true => print(reach(Follower::start(&cluster, backup).await?.backup())),
+                true => print(reach(cluster.at_level(Follower::start(&cluster, backup)).await?.backup())),
                 false => keep_following(&cluster, backup).await,
             }
         }
@@ -122,7 +122,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let mut backup = args.place.open(args.caller.timeout).await?;
     let old_cluster = args.old_cluster().await?;
     if let Some(old_cluster) = &old_cluster {
-        backup = Follower::start(old_cluster, backup).await?.into_backup();
+        backup = old_cluster.at_level(Follower::start(old_cluster, backup)).await?.into_backup();
     }
     print(format_args!("{}\n{}", contents(&backup), reach(&backup)))?;
     // Even a follower that ran to the last cannot know what was sealed after its last round.
@@ -154,7 +154,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         None => true,
     };
     let restore = restore.with_seals_missing(seals_missing).with_seals_from(old_cluster.as_ref());
-    let seals = restore.run(&progress).await?;
+    let seals = cluster.at_level(restore.run(&progress)).await?;
     drop(progress);
     let sealing = match seals.is_of_closed_cluster {
         true => "The old cluster was closed, so the seals that it had lost are missing here too. Seal again from the \
@@ -229,11 +229,11 @@ async fn keep_following(cluster: &Cluster, backup: Backup) -> Result<()> {
         .with_writer(std::io::stderr)
         .log_internal_errors(false)
         .init();
-    let mut follower = Follower::start(cluster, backup).await?;
+    let mut follower = cluster.at_level(Follower::start(cluster, backup)).await?;
     let interrupted = super::interrupted()?;
     print(format_args!("{} Following; Ctrl-C stops it.", reach(follower.backup())))?;
     tokio::select! {
-        Err(error) = follower.run() => Err(error.into()),
+        Err(error) = cluster.at_level(follower.run()) => Err(error.into()),
         () = interrupted => print("Stopped. Seals from now on are not in the backup until it is followed again."),
     }
 }

@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod backup;
+mod health;
 pub mod init;
 pub mod key;
 mod link;
@@ -12,6 +13,7 @@ pub mod node;
 pub mod settings;
 mod split;
 pub mod up;
+mod upgrade;
 mod vitals;
 
 use anyhow::Result;

@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitExt};
 
 use super::{
+    health::Health,
     link::{self, LinkArgs},
     log_file::{self, LogFile},
     log_keeper::{self, LogKeeper},
@@ -53,6 +54,9 @@ pub struct Args {
     /// The rack or data centre. Copies are spread across zones
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
+    /// Where to answer GET /readyz and /safe-to-stop, over plain HTTP and with no key
+    #[arg(long, value_name = "HOST:PORT", env = "TIDEMARK_HEALTH")]
+    health: Option<String>,
     /// Log one JSON object a line. TIDEMARK_LOG sets the level, such as debug
     #[arg(long)]
     log_json: bool,
@@ -165,8 +169,12 @@ async fn run_until_stopped(args: Args) -> Result<()> {
     rpc.listen(&args.listen, router.clone())
         .await
         .with_context(|| format!("cannot listen on {}", args.listen))?;
+    let health = Health { env: env.clone(), membership: membership.clone(), gateway: Arc::default() };
+    if let Some(address) = &args.health {
+        health.listen(address).await?;
+    }
     tracing::info!(
-        version = env!("CARGO_PKG_VERSION"),
+        version = env.program().version(),
         address = &*membership.identity().address,
         "the node is starting"
     );
@@ -190,6 +198,7 @@ async fn run_until_stopped(args: Args) -> Result<()> {
                 let (folders, drain) = (args.gateway.models.clone(), args.gateway.drain);
                 let server = http::Server::bind(args.gateway.config()).await?;
                 let gateway = Gateway::start(env, rpc, membership.clone());
+                let _ = health.gateway.set(gateway.clone());
                 tokio::select! {
                     () = server.serve(gateway.clone(), stopping, drain) => {}
                     Err(error) = load_models(&gateway, &membership, folders) => return Err(error),
@@ -200,7 +209,7 @@ async fn run_until_stopped(args: Args) -> Result<()> {
     };
     tokio::select! {
         outcome = serve => outcome,
-        Err(error) = membership.map() => Err(error.into()),
+        error = membership.refused() => Err(error.into()),
     }
 }
 

@@ -47,6 +47,12 @@ impl Faults {
         disk.set_capacity(NO_LIMIT);
     }
 
+    /// Makes the disks as they are now those that nodes will return with.
+    pub(super) fn keep_old_disks(&self) {
+        let image = |address: Address| (address.clone(), self.cluster.bed.disk(&address).snapshot());
+        self.losses.old_disks.replace(self.cluster.all().into_iter().map(image).collect());
+    }
+
     pub(super) async fn lose_disk(&self, kind: Kind, address: &Address, down_for: Duration) {
         let (cluster, disk) = (&self.cluster, self.cluster.bed.disk(address));
         let old = self

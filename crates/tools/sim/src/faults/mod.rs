@@ -10,6 +10,7 @@ mod mishaps;
 mod network;
 mod placement;
 mod processes;
+mod upgrade;
 mod voters;
 
 use std::{
@@ -80,6 +81,8 @@ pub(crate) struct Faults {
     end: Cell<Instant>,
     /// No two faults of this run overlap.
     one_at_a_time: Cell<bool>,
+    /// An operator restarts nodes meanwhile.
+    is_upgrading: Cell<bool>,
     /// Service that a fault took away though it struck alone, and should not have.
     pub outages: RefCell<Vec<String>>,
     /// Some runs keep their gateways, whose long memory is a case of its own.
@@ -109,6 +112,7 @@ impl Faults {
             draining: RefCell::default(),
             added: Cell::default(),
             one_at_a_time: Cell::default(),
+            is_upgrading: Cell::default(),
             outages: RefCell::default(),
             has_thin_link: Cell::default(),
             end: Cell::new(Instant::now()),
@@ -135,7 +139,7 @@ impl Faults {
             }
         };
         let streams = self.draw(1..4);
-        self.one_at_a_time.set(streams == 1 && absence.is_none());
+        self.one_at_a_time.set(streams == 1 && absence.is_none() && !self.is_upgrading.get());
         futures::join!(absent, join_all((0..streams).map(|_| stream())));
         self.finish_drains().await
     }

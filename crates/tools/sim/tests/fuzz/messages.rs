@@ -34,6 +34,8 @@ async fn frames() {
     let identity =
         Identity { address: "shard:1".into(), role: Role::Shard, zone: Some("a".into()), spare: false };
     let request = Heartbeat {
+        rehearsed: Default::default(),
+        build: Default::default(),
         allegiance: Default::default(),
         identity,
         start: 1,

@@ -41,6 +41,7 @@ mod strays;
 mod support;
 mod thin_links;
 mod training;
+mod upgrades;
 mod vocabulary;
 mod voter_changes;
 mod waves;

@@ -75,3 +75,11 @@ fn printing_the_log_does_not_change_a_run() {
     let outcome: tidemark_sim::Outcome = serde_json::from_str(&simulator(&["outcome", "102"])).unwrap();
     assert!(simulator(&["replay", "102"]).contains(&format!("digest {:016x}", outcome.digest)));
 }
+
+#[test]
+fn upgrades_end_under_the_faults() {
+    let summary = simulator(&["seeds", "0..8", "--load", "upgrades"]);
+    for path in ["nodes rolled back", "upgrades finished", "the shard has stopped serving"] {
+        assert!(summary.contains(path), "no seed reached {path:?}:\n{summary}");
+    }
+}

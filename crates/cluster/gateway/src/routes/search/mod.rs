@@ -15,6 +15,7 @@ mod upgraded;
 
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, SearchRequest, SearchResponse};
+use tidemark_core::Level;
 use tokio::time::Instant;
 
 use attempt::Attempt;
@@ -66,7 +67,7 @@ impl Gateway {
             // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
             let era = views.era();
             let warning = since::check(views, &mut request).await?;
-            let mut answer = views.numbered(request, |request| self.plan_and_search(request)).await?;
+            let mut answer = views.numbered(request, |request| self.search_by_current_rules(request)).await?;
             answer.warnings.extend(warning);
             Ok((answer, era))
         };
@@ -77,13 +78,31 @@ impl Gateway {
         }
     }
 
-    async fn plan_and_search(&self, mut request: SearchRequest) -> Result<SearchResponse, ApiError> {
-        let services @ Services { cluster, settings, shards, views, ring, .. } = self.services()?;
+    /// Reads the search again if an upgrade changes the rules under it.
+    async fn search_by_current_rules(&self, mut request: SearchRequest) -> Result<SearchResponse, ApiError> {
+        let barriers = &self.services()?.views.barriers;
         let deadline = Instant::now() + check_timeout(&request)?;
+        let program = self.env().program();
+        loop {
+            let (rules, has_barrier) = (barriers.rules(), barriers.seen().is_some());
+            let may_change = program.oldest < program.newest && (rules < program.newest || !has_barrier);
+            let copy = may_change.then(|| Box::new(request.clone()));
+            match (rules.apply_to(self.plan_and_search(request, deadline)).await, copy) {
+                (Err(_), Some(copy)) if barriers.rules() != rules => request = *copy,
+                (outcome, _) => return outcome,
+            }
+        }
+    }
+
+    async fn plan_and_search(
+        &self,
+        mut request: SearchRequest,
+        deadline: Instant,
+    ) -> Result<SearchResponse, ApiError> {
+        let Services { cluster, settings, shards, views, ring, .. } = self.services()?;
         // A wait for the key after the search would make its staleness too low.
         let signer = Signer::of(ring, deadline).await?;
         let is_unsigned = request.cursor.as_mut().is_some_and(|cursor| !signer.strip(cursor));
-        let last_earlier = upgraded::last_earlier_commit(services, deadline).await?;
         let wants_forms = request.forms;
         let mut plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, cluster) = (settings.clone(), *cluster);
@@ -95,7 +114,7 @@ impl Gateway {
         if is_unsigned {
             check_unsigned(&plan)?;
         }
-        plan.wanted.deadline = deadline;
+        (plan.wanted.deadline, plan.wanted.rules) = (deadline, Some(Level::in_force()));
         let understood = plan.understood.take();
         let first_seals = plan.resume.filter(|_| !is_unsigned).map(|place| place.view.seals);
         let (plan, metrics) = (&plan, self.counters());
@@ -115,7 +134,11 @@ impl Gateway {
         }
         response.warnings.extend(plan.warning.clone());
 
-        response.warnings.extend(upgraded::may_differ(last_earlier, plan.wanted.at.keyword));
+        response.warnings.extend(upgraded::may_differ(
+            views,
+            response.at().keyword,
+            plan.wanted.at.keyword.is_some(),
+        ));
         if let Some(cursor) = &mut response.cursor {
             signer.sign(cursor);
         }

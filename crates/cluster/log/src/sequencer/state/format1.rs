@@ -171,6 +171,8 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         last_earlier_commit: newest.commit,
         ranking: Default::default(),
         lack: None,
+        rehearsed: Default::default(),
+        levels: Default::default(),
         refill_causes: Default::default(),
         last_fourth_commit: newest.commit,
         lifts: Default::default(),

@@ -112,6 +112,8 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         lifts: BTreeMap::new(),
         ranking: Default::default(),
         lack: None,
+        rehearsed: Default::default(),
+        levels: Default::default(),
         refill_causes: Default::default(),
     })
 }

@@ -197,7 +197,7 @@ impl Tick {
 
     pub fn without_commit(index: Index, orders: Vec<Arc<Order>>) -> Self {
         Self {
-            level: Level::NEWEST,
+            level: Level::OLDEST,
             index,
             time: Timestamp::default(),
             since: None,

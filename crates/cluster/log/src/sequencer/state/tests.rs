@@ -509,11 +509,17 @@ fn puts_land_only_under_the_orders_that_they_were_tested_against() {
     assert_eq!(log.run(Action::Write(deletes_by_rule)), Err(Rejection::RulesChanged));
 }
 
+fn snapshot_without_levels(state: &State) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(state, Vec::new()).unwrap();
+    assert_eq!(bytes.split_off(bytes.len() - 3), [6, 0, 0], "level 7, no other rules since, and no follower");
+    bytes
+}
+
 #[test]
 fn a_snapshot_of_format_6_is_read_with_no_lifts_and_no_legal_ranking() {
     let mut log = Log::default();
     log.run(write(1)).unwrap();
-    let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
+    let mut bytes = snapshot_without_levels(&log.state);
     assert_eq!(bytes.split_off(bytes.len() - 3), [0, 0, 1], "no cause of a refill, and one earlier commit");
     assert_eq!(
         bytes.split_off(bytes.len() - 5),
@@ -531,7 +537,7 @@ fn a_snapshot_of_format_7_or_8_is_read_with_its_legal_ranking() {
     let mut log = Log::default();
     log.run(write(1)).unwrap();
     log.state.ranking.last_without_formula = Commit::ZERO;
-    let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
+    let mut bytes = snapshot_without_levels(&log.state);
     assert_eq!(bytes.split_off(bytes.len() - 3), [0, 0, 1], "no cause of a refill, and one earlier commit");
     assert_eq!(bytes.pop(), Some(1), "one earlier commit");
     assert_eq!(
@@ -550,7 +556,7 @@ fn a_snapshot_of_format_9_is_read_with_all_its_commits_as_earlier_ones() {
     let mut log = Log::default();
     log.run(write(1)).unwrap();
     log.run_now(write(1)).unwrap();
-    let mut bytes = postcard::to_extend(&log.state, Vec::new()).unwrap();
+    let mut bytes = snapshot_without_levels(&log.state);
     assert_eq!(bytes.pop(), Some(2), "two earlier commits");
     assert_eq!(
         <State as tidemark_consensus::StateMachine>::read_older_snapshot(9, &bytes).unwrap(),

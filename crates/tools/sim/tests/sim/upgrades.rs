@@ -1,0 +1,234 @@
+//! Upgrades of one node at a time, to the level that exists only for tests.
+
+use std::{cell::Cell, sync::Arc, time::Duration};
+
+use tidemark_api::{ErrorCode, HoldRequest, SearchRequest, SearchResponse, WarningCode};
+use tidemark_check::Gateway;
+use tidemark_core::{Commit, Index, Level, Program};
+use tidemark_log::LogClient;
+use tidemark_map::NodeAction;
+use tidemark_rpc::Rpc;
+use tidemark_sim::{Client, Cluster, Shape, filings, within};
+use tidemark_wire::{Address, map::Role};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::support::*;
+
+const OLD: Program = Program::RELEASE;
+const NEW: Program = Program::REHEARSAL;
+
+fn in_three_zones() -> Shape {
+    Shape { replicas: 3, zones: 3, ..Shape::default() }
+}
+
+/// As the runbook has it.
+async fn roll(cluster: &Arc<Cluster>, nodes: &[Address], program: Program) {
+    for node in nodes {
+        cluster.replace_program(node, program).await;
+        within(seconds(20), async || cluster.check_safe_to_stop(node).await).await.unwrap();
+    }
+}
+
+async fn finish(cluster: &Cluster) {
+    assert_eq!(cluster.finish_upgrade().await.unwrap(), Level::REHEARSAL);
+    within(seconds(30), async || cluster.check_upgrade_has_ended().await).await.unwrap();
+}
+
+async fn refusal(cluster: &Cluster) -> String {
+    let refusal = cluster.finish_upgrade().await.unwrap_err().to_string();
+    assert_eq!(cluster.map().await.unwrap().level.spoken, Level::NEWEST);
+    refusal
+}
+
+/// Only the next level's rule for words finds anything by it.
+fn respelled() -> SearchRequest {
+    SearchRequest { text: Some("vvord1".into()), ..SearchRequest::default() }
+}
+
+fn may_differ(answer: &SearchResponse) -> bool {
+    answer.warnings.iter().any(|warning| warning.code == WarningCode::MayDiffer)
+}
+
+/// Searches and writes without a pause, through whichever gateway runs. Any other failure is a panic.
+async fn keep_asking(cluster: &Arc<Cluster>, held: &SearchResponse, rounds: &Cell<u64>) {
+    // Each commit's level, as the answers show it.
+    let (mut last_old, mut first_new) = (Commit::ZERO, Commit::NEVER);
+    loop {
+        let round = rounds.replace(rounds.get() + 1);
+        let mut clients = cluster.clients();
+        clients.rotate_left(round as usize % 2);
+        let is_ready = async |client: &Client| client.call(async |it| it.ready().await).await.is_ok();
+        let client =
+            &clients[usize::from(!cluster.is_ready(&clients[0].address) || !is_ready(&clients[0]).await)];
+        let process = cluster.program(&client.address);
+        let asked = async {
+            write(client, Index::Keyword, filings::put(Index::Keyword, 1, 2 + round)).await?;
+            let again = client.search(SearchRequest { at: Some(held.at()), ..filings::query(1) }).await?;
+            Ok::<_, tidemark_check::Failure>((again, client.search(respelled()).await?))
+        };
+        match asked.await {
+            Ok((again, fresh)) => {
+                assert_eq!(
+                    serde_json::to_string(&again.hits).unwrap(),
+                    serde_json::to_string(&held.hits).unwrap()
+                );
+                match fresh.hits.is_empty() {
+                    true => last_old = last_old.max(fresh.at().keyword),
+                    false if may_differ(&fresh) => {}
+                    false => first_new = first_new.min(fresh.at().keyword),
+                }
+                assert!(last_old < first_new, "commit {last_old} has the old rules, and {first_new} the new");
+            }
+            // A simulated gateway does not drain.
+            Err(failure) => assert_ne!(cluster.program(&client.address), process, "{failure}"),
+        }
+        sleep(Duration::from_millis(7)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_search_or_write_fails_while_a_cluster_goes_half_way_and_back_and_then_all_the_way() {
+    let (cluster, client) = loaded(in_three_zones()).await;
+    let paged = || SearchRequest { limit: Some(10), ..filings::query(1) };
+    let held = client.search(paged()).await.unwrap();
+    client
+        .place_hold(HoldRequest { at: Some(held.at()), ttl_seconds: 3600, ..HoldRequest::default() })
+        .await
+        .unwrap();
+    let next_page = || SearchRequest { cursor: held.cursor.clone(), ..paged() };
+    let status = async || client.call(async |gateway| gateway.status().await).await.unwrap();
+    let (all, rounds) = (cluster.all(), Cell::new(0));
+    let half = Vec::from_iter(all.iter().step_by(2).cloned());
+
+    let operator = async {
+        roll(&cluster, &half, NEW).await;
+        let mixed = status().await;
+        let versions = Vec::from_iter(mixed.nodes.iter().map(|node| node.version.as_deref().unwrap()));
+        assert_eq!(
+            versions,
+            Vec::from_iter([NEW, OLD].map(Program::version).into_iter().cycle().take(all.len()))
+        );
+        assert!(refusal(&cluster).await.contains(&format!(
+            "don't know level {}: {}",
+            Level::REHEARSAL,
+            all[1]
+        )));
+        roll(&cluster, &half, OLD).await;
+        roll(&cluster, &all, NEW).await;
+        assert_eq!((status().await.level, cluster.files_of_next_level()), (Level::NEWEST.number(), vec![]));
+        assert!(client.search(respelled()).await.unwrap().hits.is_empty());
+        assert!(!may_differ(&client.search(next_page()).await.unwrap()));
+        finish(&cluster).await;
+        sleep(seconds(2)).await;
+    };
+    tokio::select! { biased; () = operator => {}, () = keep_asking(&cluster, &held, &rounds) => {} }
+    assert!(rounds.get() > 300, "only {} rounds", rounds.get());
+
+    assert_eq!(status().await.level, Level::REHEARSAL.number());
+    assert!(!cluster.files_of_next_level().is_empty());
+    let fresh = client.search(respelled()).await.unwrap();
+    assert!(!fresh.hits.is_empty() && !may_differ(&fresh));
+    let older = client.search(SearchRequest { at: Some(held.at()), ..respelled() }).await.unwrap();
+    assert!(!older.hits.is_empty() && may_differ(&older));
+    assert_eq!(client.search(next_page()).await.unwrap_err().code(), Some(ErrorCode::ViewExpired));
+    assert_eq!(cluster.finish_upgrade().await.unwrap(), Level::REHEARSAL, "it may be repeated");
+}
+
+#[tokio::test(start_paused = true)]
+async fn finishing_waits_for_absent_nodes_old_followers_and_splits() {
+    let (cluster, _) = loaded(Shape { partitions: 1, spare_shards: 1, ..Shape::default() }).await;
+    cluster.install_on_new_machines(NEW);
+    roll(&cluster, &cluster.all(), NEW).await;
+
+    let spare = cluster.with_role(Role::Shard).pop().unwrap();
+    cluster.retire(&spare);
+    sleep(seconds(5)).await;
+    assert!(refusal(&cluster).await.contains(&format!("may have the earlier program: {spare}")));
+    cluster.administer(&spare, NodeAction::Forget).await.unwrap();
+
+    let follow = async |program| {
+        let (env, deadline) = (cluster.bed.env("backup:1").running(program), Instant::now() + seconds(5));
+        let map = watch::channel(Arc::new(cluster.map().await.unwrap())).1;
+        let log = LogClient::new(env.clone(), Rpc::new(env), map);
+        let newest = log.status(Index::Dense, deadline).await.unwrap().saved.commit;
+        log.follow(Index::Dense, "nightly", Some(newest), deadline).await.unwrap();
+    };
+    follow(OLD).await;
+    assert!(refusal(&cluster).await.contains("nightly. Restart each `tidemark backup follow`"));
+    follow(NEW).await;
+
+    cluster.add_shards_for(2, true).await.unwrap();
+    cluster.begin_split(2).await.unwrap();
+    assert!(refusal(&cluster).await.contains("a split is under way"));
+    cluster.until_split_ends().await.unwrap();
+    finish(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_is_too_old_or_too_new_says_what_to_do_and_harms_nothing() {
+    let (cluster, client) = loaded(in_three_zones()).await;
+    let victims = [Role::Log, Role::Shard, Role::Gateway].map(|role| cluster.with_role(role).pop().unwrap());
+    let exit_of = async |node: &Address, program| {
+        cluster.replace_program(node, program).await;
+        within(seconds(10), async || cluster.exit(node).ok_or("it still runs")).await.unwrap()
+    };
+    for node in &victims {
+        let exit = exit_of(node, Program { oldest: Level::REHEARSAL, ..NEW }).await;
+        assert!(exit.contains("too new") && exit.contains("one release at a time"), "{exit}");
+        assert_eq!(cluster.map().await.unwrap().level.spoken, Level::NEWEST);
+        roll(&cluster, std::slice::from_ref(node), NEW).await;
+    }
+
+    let old_disks = victims.clone().map(|node| cluster.bed.disk(&node).snapshot());
+    roll(&cluster, &cluster.all(), NEW).await;
+    finish(&cluster).await;
+    for (node, old_disk) in victims.iter().zip(old_disks) {
+        cluster.kill(node);
+        let own_disk = cluster.bed.disk(node).snapshot();
+        for disk in [own_disk, Default::default(), old_disk] {
+            cluster.cut_power(node);
+            cluster.bed.disk(node).restore(&disk);
+            let exit = exit_of(node, OLD).await;
+            assert!(
+                exit.contains("too old") && exit.contains("run the version that the other nodes run"),
+                "{exit}"
+            );
+        }
+        roll(&cluster, std::slice::from_ref(node), NEW).await;
+        assert!(!client.search(respelled()).await.unwrap().hits.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_of_every_node_may_skip_a_release() {
+    let (cluster, client) = loaded(Shape::default()).await;
+    sleep(seconds(10)).await;
+    cluster.all().iter().for_each(|node| cluster.kill(node));
+    for node in cluster.all() {
+        cluster.replace_program(&node, Program { oldest: Level::REHEARSAL, ..NEW }).await;
+    }
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    assert!(!client.search(respelled()).await.unwrap().hits.is_empty());
+    assert_eq!(count_held(&client, FILINGS, Default::default()).await, FILINGS.count());
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_not_safe_to_stop_a_node_while_another_is_away() {
+    let (cluster, _) = loaded(Shape::default()).await;
+    let [logs, shards, gateways] =
+        [Role::Log, Role::Shard, Role::Gateway].map(|role| cluster.with_role(role));
+    for (nodes, cause) in
+        [(logs, "the log node"), (shards, "1 of 2 replicas ready"), (gateways, "the gateway")]
+    {
+        cluster.kill(&nodes[0]);
+        sleep(seconds(8)).await;
+        let reason = cluster.check_safe_to_stop(&nodes[1]).await.unwrap_err().to_string();
+        assert!(reason.contains(cause), "{reason}");
+        cluster.boot(&nodes[0]);
+        within(seconds(20), async || cluster.check_safe_to_stop(&nodes[0]).await).await.unwrap();
+        cluster.health().await.unwrap();
+    }
+}

@@ -1,0 +1,113 @@
+"""An upgrade by the runbook: half way, back, all the way, and then `finish` while a leader is killed."""
+
+import json
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+
+from corpus import Json
+from nodes import RECOVERY_SECONDS, Cluster, Node
+
+UPGRADE_FAULTS = ("upgrade", "upgrade_calm")
+# Lets the analysts place holds and take receipts that the upgrade must then carry.
+LEAD_SECONDS = 12
+EXIT_SECONDS = 30
+
+
+def upgrade(cluster: Cluster, fault: str) -> None:
+    """Only `upgrade` has faults, and none of them before `finish`."""
+    old, new = cluster.binary, cluster.layout.next_binary
+    if not new:
+        raise SystemExit("an upgrade needs --next-binary")
+    level = cluster.wait_for("answer", lambda _: True)["level"]
+    start = time.monotonic()
+    time.sleep(LEAD_SECONDS)
+    order = [node for role in ("log", "shard", "gateway") for node in cluster.having(role)]
+    half = cluster.rng.sample(order, len(order) // 2)
+    roll(cluster, half, new)
+    versions = {entry["version"] for entry in cluster.wait_for("answer", has_versions)["nodes"]}
+    cluster.binary = new
+    is_refused = cluster.command("admin", "upgrade", "finish").returncode != 0
+    roll(cluster, half, old)
+    roll(cluster, order, new)
+    facts = {
+        "versions": len(versions),
+        "is_refused": is_refused,
+        "levels": [level, cluster.status()["level"]],
+    }
+
+    cluster.note(fault, "finish")
+    raised, calm_until = time.monotonic(), None
+    with subprocess.Popen(cluster.words("admin", "upgrade", "finish"), stdin=subprocess.DEVNULL) as finish:
+        if fault == "upgrade":
+            calm_until = kill_leader(cluster, level + 1)
+        if finish.wait():
+            raise SystemExit("`upgrade finish` failed")
+    cluster.recover()
+    cluster.record("upgrade", raised, level=cluster.wait_for("answer", has_versions)["level"], **facts)
+    cluster.record("calm", start, until=calm_until or time.monotonic(), stops=cluster.stops)
+    if fault == "upgrade":
+        for role in ("log", "shard"):
+            return_from_before(cluster, cluster.rng.choice(cluster.having(role)), old)
+
+
+def has_versions(status: Json) -> bool:
+    return all(entry["version"] for entry in status["nodes"])
+
+
+def roll(cluster: Cluster, nodes: list[Node], binary: str) -> None:
+    for node in nodes:
+        cluster.note("restart", f"{node.folder.name} with {binary}")
+        stopped = time.monotonic()
+        assert node.process
+        node.signal(signal.SIGTERM)
+        if node.process.wait(EXIT_SECONDS):
+            raise SystemExit(f"{node.folder.name} did not stop cleanly")
+        node.binary = binary
+        node.start()
+        until_safe_to_stop(node)
+        if node.url:
+            cluster.stops.append({"url": node.url, "start": stopped, "end": time.monotonic()})
+
+
+def until_safe_to_stop(node: Node) -> None:
+    deadline, reason = time.monotonic() + RECOVERY_SECONDS, ""
+    while time.monotonic() < deadline:
+        try:
+            with urllib.request.urlopen(f"http://{node.options['health']}/safe-to-stop", timeout=5):
+                return
+        except urllib.error.HTTPError as refusal:
+            reason = json.load(refusal)["waiting_for"]
+        except OSError as error:
+            reason = repr(error)
+        time.sleep(0.1)
+    raise SystemExit(f"after {node.folder.name} it never was safe to stop the next: {reason}")
+
+
+def kill_leader(cluster: Cluster, level: int) -> float:
+    """Kills the keyword index's leader once the level is raised, and returns when that was."""
+    status = cluster.wait_for("raise its level", lambda it: it["level"] == level)
+    leader = next(node for node in cluster.nodes if node.address == status["indexes"]["keyword"]["leader"])
+    cluster.note("kill leader during finish", leader.folder.name)
+    killed = time.monotonic()
+    leader.kill()
+    time.sleep(3)
+    leader.start()
+    return killed
+
+
+def return_from_before(cluster: Cluster, node: Node, old: str) -> None:
+    """A machine returns from before the upgrade. Its program must exit, and the new one use its disk."""
+    cluster.note("old disk and program", node.folder.name)
+    node.kill()
+    node.lose_disk("old")
+    node.binary = old
+    node.start()
+    assert node.process
+    code = node.process.wait(EXIT_SECONDS)
+    if not code or "this program is too old" not in node.folder.with_suffix(".log").read_text():
+        raise SystemExit(f"the old program of {node.folder.name} ended with {code}, and did not say why")
+    node.binary, node.process = cluster.binary, None
+    cluster.recover()
