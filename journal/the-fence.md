@@ -43,3 +43,16 @@ the shards asked for a second. In 100 seeds, with its faults and delays, the nod
 
 A second cluster is easier to make than it sounds. The first run of the runbook on real processes started a shard that had truly been off just as the old voters woke. Their gateway showed a
 deleted filing, and confirmed a write. The runbook now says to keep such a shard off until they are adopted.
+
+## Two holes in "every voter"
+
+A second reader found that two cases which we had called inherent pass only by the voters' word: the forced voter returns with a disk from before the recovery, or the recovery was forced on a former voter.
+
+| Option | Why not |
+| --- | --- |
+| Always ask a shard | It ends both, and deletes code. But no write, and no delete, would be taken while all shards are down, which earlier releases promised. With one shard that is every restart |
+| The leader remembers which starts of the voters a shard has followed | A change of leader forgets it |
+| **A shard vouches for each voter, once after each start and each change of voters** | Chosen. It costs a write nothing. The shard saves those voters, so a recovery learns of them |
+
+The price is that writes wait for a shard if a voter restarts while all shards are down. Two kinds of voter need no vouching: a sole voter, of which a shard is told before it becomes one, and the survivors of a recovery that the running process has seen, since all shards may be off then.
+A first version exempted only a sole founder, and left the announcement of a skip behind the fence. Two simulated tests showed both to be wrong: a forced sole voter took no write after a restart, and restarted voters with no shard made no commit at all, so a gateway could not close the cluster.

@@ -43,6 +43,32 @@ impl Call for LetIn {
     type Reply = Follower;
 }
 
+/// A Raft group's voters, as of one entry of its log. Part of the stored format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Voters {
+    pub era: u64,
+    pub group: String,
+    pub entry: u64,
+    pub nodes: BTreeSet<Address>,
+}
+
+/// As [`WhichEra`]. A shard that follows their era first saves these voters, to tell any later recovery of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VouchFor(pub Voters);
+
+impl Call for VouchFor {
+    const METHOD: u16 = 229;
+    type Reply = Follower;
+}
+
+/// The nodes that could answer for the fence, as far as one node knows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Known {
+    pub shards: BTreeSet<Address>,
+    /// The latest of each group that the node has vouched for.
+    pub voters: Vec<Voters>,
+}
+
 /// From a recovery, before it changes anything.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Inspect;
@@ -51,8 +77,7 @@ pub struct Inspect;
 pub struct Inspection {
     pub cluster: Option<u128>,
     pub follower: Follower,
-    /// Every shard that the node knows of.
-    pub shards: BTreeSet<Address>,
+    pub known: Known,
     /// The node is a shard, and a majority of its voters answers it.
     pub has_working_voters: bool,
 }
@@ -71,6 +96,6 @@ pub struct EnterEra {
 
 impl Call for EnterEra {
     const METHOD: u16 = 224;
-    /// Every shard that the node knew of when it left its era.
-    type Reply = BTreeSet<Address>;
+    /// What the node knew when it left its era.
+    type Reply = Known;
 }

@@ -4,10 +4,11 @@
 //! cluster's: a recovery can be lost, or be forced by mistake. So two recoveries must not share a number, even if neither
 //! knows of the other.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::RwLock;
 use tidemark_core::Timestamp;
+use tidemark_wire::Address;
 
 /// The low bits of an era are random, and the rest are seconds since 1970.
 const RANDOM_BITS: u32 = 16;
@@ -32,19 +33,34 @@ pub(crate) fn is_of_era(lineage_era: u64, era: u64) -> bool {
 ///
 /// An operator's command has none, nor has a node until a log lets it in. They go by whichever log they are pointed at.
 #[derive(Clone, Default)]
-pub struct FollowedEra(Arc<RwLock<Option<u64>>>);
+pub struct FollowedEra(Arc<RwLock<Followed>>);
+
+#[derive(Default)]
+struct Followed {
+    era: Option<u64>,
+    /// The survivors, if a recovery began the era while this process ran.
+    forced_on: BTreeSet<Address>,
+}
 
 impl FollowedEra {
     pub fn new(era: Option<u64>) -> Self {
-        Self(Arc::new(RwLock::new(era)))
+        Self(Arc::new(RwLock::new(Followed { era, ..Followed::default() })))
     }
 
     pub fn get(&self) -> Option<u64> {
-        *self.0.read()
+        self.0.read().era
     }
 
     pub fn set(&self, era: u64) {
-        *self.0.write() = Some(era);
+        *self.0.write() = Followed { era: Some(era), ..Followed::default() };
+    }
+
+    pub fn note_forced_on(&self, survivors: &[Address]) {
+        self.0.write().forced_on = survivors.iter().cloned().collect();
+    }
+
+    pub(crate) fn was_forced_on(&self, voters: &BTreeSet<Address>) -> bool {
+        voters.is_subset(&self.0.read().forced_on)
     }
 
     pub fn heeds(&self, era: u64) -> bool {

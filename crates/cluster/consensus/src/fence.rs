@@ -8,6 +8,7 @@
 //!
 //! Say that A and B are frozen, a recovery is forced on C, and they wake. They commit a write, but C and every shard
 //! say no. Changes of voters and new shards pass the fence too, or A and B could find others to ask.
+//! A voter's yes counts only once a shard has vouched for it, as `replica/vouching.rs` explains.
 //!
 //! The voters answer in their replies to `Confirm`, which a write waits for anyway. A shard is asked only if one is late.
 

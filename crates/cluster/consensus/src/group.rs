@@ -128,6 +128,17 @@ pub struct Group<M> {
 }
 
 impl<M: StateMachine> Group<M> {
+    /// Returns once every later barrier covers the command. It may not be acknowledged, since no fence was passed.
+    pub async fn until_quorum_has(&self, position: Position, deadline: Instant) -> Result<(), ProposeError> {
+        self.replica.until_quorum_has(position.0, deadline).await
+    }
+
+    /// Returns once the log has passed the [fence](crate::Fence), asked from now on.
+    pub async fn pass_fence(&self, deadline: Instant) -> Result<(), ProposeError> {
+        let applied = self.replica.storage.machine.applied().log_id.as_ref().map_or(0, |it| it.index);
+        self.replica.confirm(applied, deadline).await
+    }
+
     /// [`Self::commit`], then [`Self::confirm`]: on success the command may be acknowledged.
     pub fn propose<'a>(
         &'a self,

@@ -50,6 +50,12 @@ pub enum AdminError {
     )]
     SilentShards(Vec<Address>),
     #[error(
+        "no survivor is among the cluster's latest voters, so those would not learn of the recovery. Force it on one of them \
+         if you can. Otherwise make sure that they are lost or switched off, and name them too: --without {voters}",
+        voters = .0.join(",")
+    )]
+    LaterVoters(Vec<Address>),
+    #[error(
         "{node} has not saved the recovery ({cause}). Mend it, or switch it off and name it in --without if it is a \
          shard, and run this again"
     )]

@@ -11,7 +11,7 @@ use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call,
-    fence::{EnterEra, Inspect, Inspection},
+    fence::{EnterEra, Inspect, Inspection, Voters},
     map::{Adopt, ClusterMap, GetCallers, Role, WhichStart},
 };
 use tokio::time::{Instant, sleep};
@@ -30,7 +30,8 @@ const SHARD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Carries on with only the `survivors` of the log nodes. If it is cut short, running it again finishes the job.
 ///
-/// Every shard must answer, but for those in `without`, which are switched off on the operator's word.
+/// Every shard must answer, and a survivor must be among the latest voters, but for the nodes in `without`. Those are switched
+/// off on the operator's word.
 pub async fn force_recovery(
     env: &Env,
     rpc: &Rpc,
@@ -117,7 +118,7 @@ impl Nodes<'_> {
             };
             let answers = join_all(nodes.into_iter().map(ask)).await;
             self.found.extend(answers);
-            nodes = self.answers().flat_map(|(_, answer)| &answer.shards).cloned().collect();
+            nodes = self.answers().flat_map(|(_, answer)| &answer.known.shards).cloned().collect();
         }
     }
 
@@ -146,10 +147,25 @@ impl Nodes<'_> {
         if !logs.is_empty() {
             return Err(tidemark_consensus::AdminError::Absent(logs).into());
         }
-        if shards.is_empty() { Ok(()) } else { Err(AdminError::SilentShards(Vec::from_iter(shards))) }
+        if !shards.is_empty() {
+            return Err(AdminError::SilentShards(Vec::from_iter(shards)));
+        }
+        let untold = self.untold_voters();
+        if untold.is_empty() { Ok(()) } else { Err(AdminError::LaterVoters(Vec::from_iter(untold))) }
     }
 
-    /// Has each node that answers save the era. It may have let in another shard since it was inspected.
+    /// The latest voters that shards have vouched for, if no survivor is among them. They would pass the fence by themselves.
+    fn untold_voters(&self) -> BTreeSet<Address> {
+        let all = || self.answers().flat_map(|(_, answer)| &answer.known.voters);
+        let is_outdated = |it: &Voters| {
+            all().any(|other| (other.era, &other.group) == (it.era, &it.group) && other.entry > it.entry)
+        };
+        let untold =
+            all().filter(|it| !is_outdated(it) && !self.survivors.iter().any(|node| it.nodes.contains(node)));
+        untold.flat_map(|it| &it.nodes).filter(|node| !self.without.contains(node)).cloned().collect()
+    }
+
+    /// Has each node that answers save the era. It may have let in another shard, or vouched for other voters, since it was inspected.
     async fn enter(&mut self, era: u64, entered: &mut BTreeSet<Address>) -> Result<(), AdminError> {
         let request = &EnterEra { era, voters: self.survivors.to_vec() };
         loop {
@@ -162,12 +178,18 @@ impl Nodes<'_> {
             let time = self.deadline.saturating_duration_since(Instant::now());
             let enter =
                 async |node: &Address| match insist(self.rpc, node, request, time, self.deadline).await {
-                    Ok(shards) => Ok(shards),
+                    Ok(known) => Ok(known),
                     Err(cause) => Err(AdminError::EraNotSaved { node: node.clone(), cause }),
                 };
-            let shards = try_join_all(due.iter().map(enter)).await?;
+            let known = try_join_all(due.iter().map(enter)).await?;
+            let shards = known.iter().flat_map(|it| &it.shards).cloned().collect();
+            for (node, known) in due.iter().zip(known) {
+                if let Some(Some(answer)) = self.found.get_mut(node) {
+                    answer.known = known;
+                }
+            }
             entered.extend(due);
-            self.inspect(shards.into_iter().flatten().collect(), true).await;
+            self.inspect(shards, true).await;
         }
     }
 }

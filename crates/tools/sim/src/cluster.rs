@@ -385,9 +385,9 @@ impl Cluster {
     }
 
     /// The retired ones too, which a survivor may still know of.
-    pub fn shards_that_are_off(&self) -> Vec<Address> {
+    pub fn nodes_that_are_off(&self) -> Vec<Address> {
         let machines = self.machines.lock();
-        let off = machines.values().filter(|it| it.identity.role == Role::Shard && it.process.is_none());
+        let off = machines.values().filter(|it| it.identity.role != Role::Gateway && it.process.is_none());
         off.map(|machine| machine.identity.address.clone()).collect()
     }
 

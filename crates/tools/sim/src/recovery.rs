@@ -19,13 +19,13 @@ impl Cluster {
         self.force_recovery_alone(survivors).await.inspect(|_| self.keep_adopting(survivors))
     }
 
-    /// `tidemark admin force-recovery`, without the shards that are off. It leaves the cluster closed.
+    /// `tidemark admin force-recovery`, without the nodes that are off. It leaves the cluster closed.
     pub async fn force_recovery_alone(
         &self,
         survivors: &[Address],
     ) -> Result<Option<WholeThrough>, AdminError> {
         let (env, deadline) = (self.bed.env("recovery:1"), Instant::now() + COMMAND_TIME);
-        tidemark_log::force_recovery(&env, &self.operator, survivors, &self.shards_that_are_off(), deadline)
+        tidemark_log::force_recovery(&env, &self.operator, survivors, &self.nodes_that_are_off(), deadline)
             .await
     }
 

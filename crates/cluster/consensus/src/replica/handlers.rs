@@ -208,7 +208,7 @@ impl Request {
         self.running().await?;
         self.replica.wait_until_applied(index).await;
         self.running().await?;
-        Ok(self.replica.current_era().is_some())
+        Ok(self.replica.answers_for_fence())
     }
 
     async fn found(self, found: Found) -> Result<Lineage, Refusal> {

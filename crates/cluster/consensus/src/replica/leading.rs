@@ -144,6 +144,13 @@ impl Replica {
         if self.lineage() == lineage { Ok(()) } else { Err(ProposeError::Unknown) }
     }
 
+    /// As [`Self::confirm`], but with no fence.
+    pub async fn until_quorum_has(&self, index: u64, deadline: Instant) -> Result<(), ProposeError> {
+        let roster = self.roster();
+        let has_quorum = |so_far: &Confirmations| roster.is_quorum(|voter| so_far.contains_key(voter));
+        self.confirm_among(roster.voters(), index, deadline, has_quorum).await
+    }
+
     async fn confirm_among(
         &self,
         nodes: BTreeSet<Address>,
@@ -154,7 +161,7 @@ impl Replica {
         let ask = |node: Address| async move {
             if node == self.me {
                 self.wait_until_applied(index).await;
-                return (node, self.current_era().is_some());
+                return (node, self.answers_for_fence());
             }
             loop {
                 match self.send(&node, Confirm { index }, deadline).await {
@@ -216,6 +223,11 @@ impl Replica {
             };
             let behind = |_| Refusal::NotReady("the new voters have not caught up".into());
             self.confirm_among(target.clone(), index, deadline, work).await.map_err(behind)?;
+        }
+        if next.voters().len() == 1 {
+            timeout_at(deadline, self.announce_sole_voter(next.voters()))
+                .await
+                .map_err(|_| Refusal::NotReady("no shard has heard of the sole voter".into()))?;
         }
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: current_id };
         let raft = self.raft()?;

@@ -6,6 +6,7 @@ mod leading;
 mod lifecycle;
 mod second_log;
 mod speaking;
+mod vouching;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -105,6 +106,8 @@ struct State {
     has_taken_part: bool,
     /// The incarnation whose disk an operator has vouched for, until Raft runs.
     vouched_for: Option<u64>,
+    /// The era and the roster's entry for which a shard has [vouched](vouching).
+    vouched_by_shard: Option<(u64, u64)>,
     farewells: Farewells,
     /// The files of this incarnation and lineage have nothing from before this commit.
     forgotten: Option<((u64, Option<Lineage>), Commit)>,
@@ -135,6 +138,7 @@ impl Replica {
             since_roll_call: None,
             has_taken_part: false,
             vouched_for: None,
+            vouched_by_shard: None,
             farewells: Farewells::default(),
             forgotten: None,
         };
@@ -153,6 +157,7 @@ impl Replica {
         });
         replica.host.env.spawn(replica.clone().live(queue));
         replica.host.env.spawn(recovery::watch_for_second_log(replica.clone()));
+        replica.host.env.spawn(replica.clone().seek_vouching());
         replica
     }
 

@@ -221,7 +221,9 @@ impl Driver {
         let through = self.group.read(|state| state.reachable(now));
         let skip = sole_order(self.env.random_id(), Action::Skip(through));
         let tick = Tick { time: now, ..Tick::without_commit(self.index, skip) };
-        self.group.propose(&tick, Instant::now() + PROPOSAL_TIME).await.is_ok()
+        let deadline = Instant::now() + PROPOSAL_TIME;
+        let Ok((_, position)) = self.group.commit(&tick, deadline).await else { return false };
+        self.group.until_quorum_has(position, deadline).await.is_ok()
     }
 
     /// A client that sees the numbers pass its `land_within` takes its order for dead, and a step passes it at once.

@@ -10,12 +10,12 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_consensus::{Barrier, FollowedEra, KnownShards};
+use tidemark_consensus::{Barrier, FollowedEra, GroupId, KnownShards};
 use tidemark_env::Env;
 use tidemark_rpc::Router;
 use tidemark_wire::{
     Address, Call, Refusal,
-    fence::{EnterEra, Follower, Inspect, Inspection, LetIn, WhichEra},
+    fence::{EnterEra, Follower, Inspect, Inspection, Known, LetIn, Voters, VouchFor, WhichEra},
     map::{ClusterMap, Role},
 };
 use tokio::{
@@ -57,6 +57,16 @@ impl Shards {
 struct Saved {
     era: Option<u64>,
     shards: Option<Shards>,
+    vouched: Vec<Voters>,
+}
+
+impl Saved {
+    fn known(&self) -> Known {
+        Known {
+            shards: self.shards.as_ref().map(Shards::all).unwrap_or_default(),
+            voters: self.vouched.clone(),
+        }
+    }
 }
 
 pub(super) struct Era {
@@ -70,13 +80,16 @@ pub(super) struct Era {
 
 impl Era {
     pub async fn load(env: &Env) -> Self {
-        let (era, shards) =
-            tokio::join!(notes::load(env, notes::ERA), notes::load::<Shards>(env, notes::SHARDS));
+        let (era, shards, vouched) = tokio::join!(
+            notes::load(env, notes::ERA),
+            notes::load::<Shards>(env, notes::SHARDS),
+            notes::load(env, notes::VOUCHED)
+        );
         Self {
             followed: FollowedEra::new(era),
             changed: watch::Sender::new(()),
             listed: watch::Sender::new(shards.as_ref().map(|shards| shards.listed.clone())),
-            saved: Mutex::new(Saved { era, shards }),
+            saved: Mutex::new(Saved { era, shards, vouched: vouched.unwrap_or_default() }),
         }
     }
 
@@ -126,23 +139,56 @@ impl Shared {
         self.era.changed.send_replace(());
     }
 
-    async fn enter(
-        self: Arc<Self>,
-        EnterEra { era, voters }: EnterEra,
-    ) -> Result<BTreeSet<Address>, Refusal> {
+    async fn enter(self: Arc<Self>, EnterEra { era, voters }: EnterEra) -> Result<Known, Refusal> {
         let mut saved = self.era.saved.lock().await;
         if saved.era != Some(era) {
+            // A sole survivor will ask no shard to vouch for it.
+            if self.me.role == Role::Shard {
+                let nodes = BTreeSet::from_iter(voters.iter().cloned());
+                let forced = GroupId::ALL.map(|it| Voters {
+                    era,
+                    group: it.to_string(),
+                    entry: 0,
+                    nodes: nodes.clone(),
+                });
+                self.save_vouched([&saved.vouched[..], &forced].concat(), &mut saved).await?;
+            }
             if !notes::save(&self.env, notes::ERA, era).await {
                 return Err(Refusal::DiskFull);
             }
             saved.era = Some(era);
             self.change_era(era);
+            self.era.followed.note_forced_on(&voters);
             *self.forced_voters.lock() = voters;
             *self.leader.lock() = None;
             self.leader_version.send_replace(None);
             self.report_now.notify_one();
         }
-        Ok(saved.shards.as_ref().map(Shards::all).unwrap_or_default())
+        Ok(saved.known())
+    }
+
+    async fn vouch(self: Arc<Self>, VouchFor(voters): VouchFor) -> Result<Follower, Refusal> {
+        let mut saved = self.era.saved.lock().await;
+        let covers =
+            |own: &Voters| (own.era, &own.group) == (voters.era, &voters.group) && own.entry >= voters.entry;
+        if self.follower().is_shard_of(voters.era) && !saved.vouched.iter().any(covers) {
+            if saved.era != Some(voters.era) {
+                return Err(Refusal::NotReady("the shard has yet to save its era".into()));
+            }
+            let mut next = saved.vouched.clone();
+            next.retain(|own| own.group != voters.group);
+            next.push(voters);
+            self.save_vouched(next, &mut saved).await?;
+        }
+        Ok(self.follower())
+    }
+
+    async fn save_vouched(&self, voters: Vec<Voters>, saved: &mut Saved) -> Result<(), Refusal> {
+        if !notes::save(&self.env, notes::VOUCHED, voters.clone()).await {
+            return Err(Refusal::DiskFull);
+        }
+        saved.vouched = voters;
+        Ok(())
     }
 
     async fn let_in(self: Arc<Self>, LetIn { era, map_version, shards }: LetIn) -> Result<Follower, Refusal> {
@@ -165,8 +211,8 @@ impl Shared {
             && self.era.followed.get().is_some()
             && self.answered.lock().elapsed() < VOTERS_PATIENCE
             && self.passes_barrier().await;
-        let shards = self.era.saved.lock().await.shards.as_ref().map(Shards::all).unwrap_or_default();
-        Ok(Inspection { cluster: self.rpc.cluster(), follower: self.follower(), shards, has_working_voters })
+        let known = self.era.saved.lock().await.known();
+        Ok(Inspection { cluster: self.rpc.cluster(), follower: self.follower(), known, has_working_voters })
     }
 
     async fn passes_barrier(&self) -> bool {
@@ -182,6 +228,7 @@ pub(super) fn routes(shared: &Arc<Shared>, router: &Router) {
     router.route(move |_: WhichEra, _| std::future::ready(Ok(asked.follower())));
     route_to_the_end(shared, router, Shared::enter);
     route_to_the_end(shared, router, Shared::let_in);
+    route_to_the_end(shared, router, Shared::vouch);
     route_to_the_end(shared, router, Shared::inspect);
 }
 

@@ -15,6 +15,8 @@ pub(super) const ERA: &str = "era";
 pub(super) const SHARDS: &str = "shards";
 /// The cluster's level, once an upgrade has raised it.
 pub(super) const LEVEL: &str = "level";
+/// The voters that a shard has vouched for, and would tell a recovery of.
+pub(super) const VOUCHED: &str = "vouched";
 const VERSION: u32 = 1;
 
 pub(super) async fn load<T: DeserializeOwned + Send + 'static>(env: &Env, path: &'static str) -> Option<T> {

@@ -248,15 +248,17 @@ impl Keeper {
             while !join_all(voters.iter().map(agrees)).await.into_iter().all(|agrees| agrees) {
                 sleep(HEARTBEAT_INTERVAL).await;
             }
+            // They have saved the newcomers, but their word counts only if a shard has vouched for them.
+            self.group.pass_fence(deadline).await.is_ok()
         };
         let either = async {
             tokio::select! {
                 biased;
-                () = voters_agree => {}
-                () = self.voter.fence().ask_shards(question.era, question) => {}
+                has_passed = voters_agree => has_passed,
+                () = self.voter.fence().ask_shards(question.era, question) => true,
             }
         };
-        timeout_at(deadline, either).await.is_ok()
+        timeout_at(deadline, either).await.unwrap_or(false)
     }
 
     /// While no shard reports, asks whether a recovery has replaced this log. Nothing safe rests on it, but the log's nodes

@@ -55,7 +55,7 @@ pub enum Command {
         #[arg(long)]
         accept_data_loss: bool,
         /// The shards that are switched off, joined by commas. Every other must answer. Keep them off while the lost log
-        /// nodes may run, or they make a second cluster with those
+        /// nodes may run, or they make a second cluster with those. If no survivor is among the latest voters, name those too
         #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = link::address)]
         without: Vec<Address>,
         #[command(flatten)]

@@ -85,7 +85,7 @@ impl Faults {
                 &env,
                 &self.cluster.operator,
                 survivors,
-                &self.cluster.shards_that_are_off(),
+                &self.cluster.nodes_that_are_off(),
                 deadline,
             )
             .await;

@@ -13,6 +13,8 @@ struct Story {
     shards: Vec<Address>,
     /// Of the forced log's delete of filing 1.
     forced: Session,
+    /// Of the forced voter, from before the recovery.
+    old_disk: DiskImage,
 }
 
 impl Story {
@@ -23,9 +25,10 @@ impl Story {
         sleep(seconds(5)).await;
         logs[1..].iter().chain([&client.address]).for_each(|node| cluster.bed.speed(node).pause());
         sleep(seconds(10)).await;
+        let old_disk = cluster.bed.disk(&logs[0]).snapshot();
         force_recovery(&cluster, &logs[0]).await.unwrap();
         let forced = delete(&cluster.clients()[1], 1).await.unwrap();
-        Self { cluster, client, logs, shards, forced }
+        Self { cluster, client, logs, shards, forced, old_disk }
     }
 
     fn wake(&self) {
@@ -103,6 +106,38 @@ async fn no_new_or_emptied_node_answers_for_woken_voters() {
         return_with(&story.cluster, node, &DiskImage::default());
     }
     story.assert_confirms_nothing().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_forced_voters_old_disk_answers_for_no_woken_voters() {
+    let story = Story::begin(0).await;
+    story.kill_all_that_know();
+    return_with(&story.cluster, &story.logs[0], &story.old_disk);
+    story.wake();
+    story.cluster.add(Role::Shard, true);
+    story.assert_confirms_nothing().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_on_a_former_voter_is_refused_until_the_later_ones_are_named() {
+    let (cluster, _) = loaded(shape(3, 1)).await;
+    let logs = cluster.with_role(Role::Log);
+    cluster.kill(&logs[0]);
+    let is_replaced = async || {
+        let map = cluster.map().await.map_err(drop)?;
+        let votes = |log| map.member(log).is_some_and(|it| it.voter);
+        (!votes(&logs[0]) && votes(&logs[3])).then_some(()).ok_or(())
+    };
+    within(seconds(900), is_replaced).await.unwrap();
+    sleep(seconds(5)).await;
+    logs[1..].iter().for_each(|log| cluster.bed.speed(log).pause());
+    cluster.boot(&logs[0]);
+    sleep(seconds(10)).await;
+
+    let refusal = force_without(&cluster, &logs[0], &[]).await.unwrap_err().to_string();
+    assert!(refusal.ends_with(&format!("--without {}", logs[1..].join(","))), "{refusal}");
+    assert!(!leads(&cluster, &logs[0]).await);
+    force_without(&cluster, &logs[0], &logs[1..]).await.unwrap();
 }
 
 /// They then give up their log, while the delete waits to be confirmed.
@@ -278,7 +313,7 @@ async fn woken_voters_confirm_nothing_beside_a_shard_that_was_said_to_be_off() {
     force_without(&cluster, &logs[0], &shards[..1]).await.unwrap();
     let forced = delete(&cluster.clients()[1], 1).await.unwrap();
     cluster.bed.speed(&shards[0]).resume();
-    let story = Story { cluster, client, logs, shards, forced };
+    let story = Story { cluster, client, logs, shards, forced, old_disk: DiskImage::default() };
     story.wake();
     story.assert_confirms_nothing().await;
 }
