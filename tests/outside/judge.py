@@ -22,7 +22,7 @@ from events import Events
 from history import load
 from language import Texts
 from model import RETENTION_SECONDS, Model, State, Verdict, reported
-from news import possibly_new, surely_new
+from news import possibly_new, possibly_released, surely_new
 from run import commits, numbers
 from seals import Seals, Withholdings
 from staleness import Staleness
@@ -178,6 +178,7 @@ class Judge:
         searched = since if record["follows"] is None else commits(self.numbered[record["follows"]]["answer"])
         sure = [surely_new(self.model, i, searched[i], states[i]) for i in INDEXES]
         possible = [possibly_new(self.model, i, since[i], at[i], states[i]) for i in INDEXES]
+        possible.append(possibly_released(self.model, since["keyword"], at["keyword"], states["keyword"]))
         return np.logical_or.reduce(sure), np.logical_or.reduce(possible)
 
     def content(self, record: Json, seals: Seals) -> list[Verdict]:

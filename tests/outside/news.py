@@ -23,6 +23,15 @@ def possibly_new(model: Model, index: str, since: int, commit: int, state: State
     return put_by(list(filter(may_have_won, model.batches[index])), state)
 
 
+def possibly_released(model: Model, since: int, commit: int, state: State) -> Flags:
+    """Those that an admin's decision between these keyword commits may have brought back."""
+    flags = np.zeros(len(state.versions), bool)
+    for it in model.settlements:
+        earliest = model.seen["keyword"].highest_by(it.call.sent) + 1 if it.in_doubt else it.commit
+        flags[it.doc] |= it.finding != "sealed" and since < it.commit and earliest <= commit
+    return flags
+
+
 def put_by(batches: list[Batch], state: State) -> Flags:
     """The documents of which one of the batches put the very version that the state has."""
     changes = joined(batches)
