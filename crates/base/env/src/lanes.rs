@@ -114,7 +114,9 @@ pub struct LaneLoad {
     pub queued: usize,
     /// About how long a new job would wait.
     pub wait: Duration,
-    /// What one more search would add to that. Zero on other lanes.
+    /// The same for a search of a caller that has sent none lately. Zero on other lanes.
+    pub least_wait: Duration,
+    /// What one more search would add to `wait`. Zero on other lanes.
     pub wait_per_job: Duration,
     /// Searches have lately queued for long enough to show that the cores are short. False on other lanes.
     pub is_crowded: bool,

@@ -24,7 +24,7 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
-use tidemark_core::{Program, Timestamp};
+use tidemark_core::{Program, Stake, Timestamp};
 use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -37,10 +37,11 @@ pub use network::{Listener, MemoryNetwork, Network, Stream, TcpNetwork};
 use pools::Lanes;
 pub use reload::reload_forever;
 pub use runtimes::Runtimes;
+use scheduler::simulated::{self, SimulatedCore};
 pub use scheduler::{
     batch::{Batch, Unserved},
+    lines::Kind,
     memory::note_allocated,
-    queue::Kind,
     threads::release_memory_by,
 };
 pub use slow::warn_if_slow;
@@ -150,10 +151,20 @@ impl Env {
     /// A job whose future is dropped before it starts is skipped; one that has started runs to its end. A
     /// lane's queue is as long as the number of futures waiting on it, which callers must bound.
     pub async fn run<T: Send + 'static>(&self, lane: Lane, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_for(Stake::CLUSTER, lane, job).await
+    }
+
+    /// Like [`Env::run`]. On [`Lane::Search`], callers share the threads by their stakes.
+    pub async fn run_for<T: Send + 'static>(
+        &self,
+        stake: Stake,
+        lane: Lane,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let level = self.level();
         let job = move || level.apply(job);
         match &self.0.lanes {
-            Some(lanes) => lanes.run(lane, job).await,
+            Some(lanes) => lanes.run(lane, stake, job).await,
             None => Box::pin(self.pausable(self.run_inline(lane, job))).await,
         }
     }
@@ -170,29 +181,32 @@ impl Env {
         job: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     ) -> Result<T, Unserved> {
         let batch = Batch::default();
-        self.schedule_all(&batch, kind, deadline, [(0, job)]);
+        self.schedule_all(&batch, kind, deadline, [(0, Stake::CLUSTER, job)]);
         batch.ended().await;
         batch.take().pop().expect("every job has a result").1
     }
 
-    /// Like [`Env::schedule`] for each of some numbered jobs, with fewer threads to wake. Their results go to `batch`.
+    /// Like [`Env::schedule`] for each of some numbered jobs of any callers, with fewer threads to wake. Their results go to `batch`.
     pub fn schedule_all<T, F>(
         &self,
         batch: &Batch<T>,
         kind: Kind,
         deadline: Instant,
-        jobs: impl IntoIterator<Item = (u16, F)>,
+        jobs: impl IntoIterator<Item = (u16, Stake, F)>,
     ) where
         T: Send + 'static,
         F: FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     {
+        let level = self.level();
+        let at_level = |job: F| move |stop: &dyn Fn() -> bool| level.apply(|| job(stop));
+        let jobs = jobs.into_iter().map(|(number, stake, job)| (number, stake, at_level(job)));
         if let Some(lanes) = &self.0.lanes {
-            let level = self.level();
-            let at_level = |job: F| move |stop: &dyn Fn() -> bool| level.apply(|| job(stop));
-            let jobs = jobs.into_iter().map(|(number, job)| (number, at_level(job)));
             return batch.submit(&lanes.scheduler, kind, deadline.into_std(), jobs);
         }
-        for (number, job) in jobs {
+        if let Some(core) = self.simulated_core() {
+            return core.submit(self, batch, kind, deadline.into_std(), jobs);
+        }
+        for (number, _, job) in jobs {
             let (env, results) = (self.clone(), batch.expect());
             if self.0.speed.as_ref().is_some_and(|speed| speed.is_overloaded()) {
                 results.end(number, Ok(Err(Unserved::Overloaded)));
@@ -233,7 +247,24 @@ impl Env {
 
     /// How busy a lane is, for shedding load and for metrics.
     pub fn load(&self, lane: Lane) -> LaneLoad {
-        self.0.lanes.as_ref().map_or(LaneLoad { threads: 1, ..LaneLoad::default() }, |lanes| lanes.load(lane))
+        match (&self.0.lanes, self.simulated_core()) {
+            (Some(lanes), _) => lanes.load(lane),
+            (_, Some(core)) if lane == Lane::Search => core.queue.lock().load(simulated::now()),
+            _ => LaneLoad { threads: 1, ..LaneLoad::default() },
+        }
+    }
+
+    /// About how long a new search of this caller would wait.
+    pub fn wait_of(&self, stake: Stake) -> Duration {
+        match (&self.0.lanes, self.simulated_core()) {
+            (Some(lanes), _) => lanes.scheduler.wait_of(stake),
+            (_, Some(core)) => core.queue.lock().wait_of(stake, Kind::Search, simulated::now()),
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn simulated_core(&self) -> Option<SimulatedCore> {
+        self.0.speed.as_ref()?.core()
     }
 
     /// The CPU time that the calling thread has used, at the cost of a system call. Zero in a simulation.

@@ -14,11 +14,12 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidemark_core::Stake;
 use tokio::sync::oneshot;
 
 use crate::{
     lanes::{Lane, LaneLoad, lower_priority},
-    scheduler::{queue::Kind, threads::Scheduler},
+    scheduler::{lines::Kind, threads::Scheduler},
     share::Share,
     usage::thread_cpu_time,
 };
@@ -45,7 +46,12 @@ impl Lanes {
         Self { scheduler, pools }
     }
 
-    pub async fn run<T: Send + 'static>(&self, lane: Lane, job: impl FnOnce() -> T + Send + 'static) -> T {
+    pub async fn run<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        stake: Stake,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (answer, answered) = oneshot::channel();
         let job = move || {
             if !answer.is_closed() {
@@ -54,7 +60,7 @@ impl Lanes {
         };
         match self.pools.get(&lane) {
             Some(pool) => pool.push(Box::new(job)),
-            None => self.scheduler.submit(Kind::Search, |entry| entry.push(Box::new(|_| job()))),
+            None => self.scheduler.submit(Kind::Search, |entry| entry.push(stake, Box::new(|_| job()))),
         }
         let outcome = answered.await.expect("a lane outlives the futures that wait on it");
         outcome.unwrap_or_else(|panic| panic::resume_unwind(panic))
@@ -167,10 +173,10 @@ mod tests {
         let in_an_hour = Instant::now() + Duration::from_secs(3600);
         lanes.pools[&lane].state.lock().share = Some(Share::new(1, in_an_hour));
         let (release, released) = std::sync::mpsc::channel();
-        let mut search = Box::pin(lanes.run(Lane::Search, move || released.recv()));
+        let mut search = Box::pin(lanes.run(Lane::Search, Stake::CLUSTER, move || released.recv()));
         assert!((&mut search).now_or_never().is_none());
 
-        let mut apply = Box::pin(lanes.run(lane, || ()));
+        let mut apply = Box::pin(lanes.run(lane, Stake::CLUSTER, || ()));
         assert!(timeout(Duration::from_millis(50), &mut apply).await.is_err());
         release.send(()).unwrap();
         assert!(timeout(Duration::from_secs(60), apply).await.is_ok());

@@ -9,9 +9,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tidemark_core::Stake;
 use tracing::Span;
 
-use crate::Lane;
+use crate::{Kind, Lane, scheduler::simulated::SimulatedCore};
 
 /// A process starts unpaused, with jobs that take no time.
 pub struct Speed {
@@ -28,6 +29,7 @@ struct State {
     cpu_time: Duration,
     search_time: Duration,
     disk_time: Duration,
+    core: Option<SimulatedCore>,
 }
 
 impl Speed {
@@ -58,6 +60,19 @@ impl Speed {
 
     pub(crate) fn search_time(&self) -> Duration {
         self.state.lock().search_time
+    }
+
+    /// From now on searches and look-ups queue for one core, as on a real machine, and each needs this much of it.
+    pub fn set_search_cost(&self, cost: impl Fn(Stake, Kind) -> Duration + Send + Sync + 'static) {
+        let (core, cost) = (&mut self.state.lock().core, Arc::new(cost));
+        match core {
+            Some(core) => core.cost = cost,
+            None => *core = Some(SimulatedCore::new(cost)),
+        }
+    }
+
+    pub(crate) fn core(&self) -> Option<SimulatedCore> {
+        self.state.lock().core.clone()
     }
 
     /// Each job that waits for the disk takes a random time, up to this.

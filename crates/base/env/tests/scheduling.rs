@@ -11,6 +11,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tidemark_core::Stake;
 use tidemark_env::{Batch, Env, Kind, Lane, MemoryDisk, Testbed, Unserved};
 use tokio::time::{Instant, sleep};
 
@@ -50,7 +51,7 @@ async fn short_jobs_pass_endless_ones_which_start_once_and_end_with_their_caller
         let (env, starts) = (with_cores(cores), Arc::new(AtomicUsize::new(0)));
         let job = |number| {
             let starts = starts.clone();
-            (number, move |stop: Stop<'_>| {
+            (number, Stake::CLUSTER, move |stop: Stop<'_>| {
                 starts.fetch_add(1, SeqCst);
                 endless(stop);
             })
@@ -88,7 +89,12 @@ async fn a_batch_gives_its_quick_results_without_waiting_for_a_slow_job() {
         }
     };
     let (batch, mut results) = (Batch::default(), Vec::new());
-    env.schedule_all(&batch, Kind::Search, far_off(), (0..3).map(|number| (number, job(number))));
+    env.schedule_all(
+        &batch,
+        Kind::Search,
+        far_off(),
+        (0..3).map(|number| (number, Stake::CLUSTER, job(number))),
+    );
     while results.len() < 2 {
         sleep(Duration::from_millis(1)).await;
         results.extend(batch.take());
@@ -104,7 +110,7 @@ async fn what_cannot_start_in_time_is_refused_while_the_rest_still_waits() {
     let released = Arc::new(Mutex::new(released));
     let job = |number| {
         let released = released.clone();
-        (number, move |_: Stop<'_>| released.lock().recv().is_err())
+        (number, Stake::CLUSTER, move |_: Stop<'_>| released.lock().recv().is_err())
     };
     let batch = Batch::default();
     env.schedule_all(&batch, Kind::Search, far_off(), (0..1000).map(job));
@@ -123,7 +129,7 @@ async fn a_job_that_is_parked_with_a_lock_runs_when_the_others_wait_for_it() {
     let (env, lock) = (with_cores(1), Arc::new(Mutex::new(0)));
     let job = |number| {
         let lock = lock.clone();
-        (number, move |stop: Stop<'_>| {
+        (number, Stake::CLUSTER, move |stop: Stop<'_>| {
             let (mut count, began) = (lock.lock(), Instant::now());
             while began.elapsed() < Duration::from_millis(10) && !stop() {}
             *count += 1;
@@ -141,7 +147,8 @@ async fn in_a_simulation_the_seed_decides_the_order_and_deadlines_hold() {
         let bed = Testbed::new(seed);
         bed.speed("a:1").set_cpu_time(Duration::from_millis(100));
         let deadline = Instant::now() + Duration::from_millis(25);
-        let (batch, jobs) = (Batch::default(), (0..20).map(|number| (number, |_: Stop<'_>| ())));
+        let (batch, jobs) =
+            (Batch::default(), (0..20).map(|number| (number, Stake::CLUSTER, |_: Stop<'_>| ())));
         bed.env("a:1").schedule_all(&batch, Kind::Search, deadline, jobs);
         batch.ended().await;
         batch.take()
@@ -164,7 +171,7 @@ async fn parked_threads_give_up_their_free_memory_only_when_they_are_many() {
         let job = |number| {
             let started = started.clone();
             let reports = reports.clone();
-            (number, move |stop: Stop<'_>| {
+            (number, Stake::CLUSTER, move |stop: Stop<'_>| {
                 started.fetch_add(1, SeqCst);
                 let is_due = || started.load(SeqCst) == jobs && (HAS_RELEASED.get() || !is_expected);
                 while !is_due() && !stop() {}
@@ -195,7 +202,7 @@ async fn parked_jobs_share_a_gibibyte_which_shuts_out_neither_the_oldest_nor_a_s
                     noted.store(2, SeqCst);
                 }
             };
-            env.schedule_all(&jobs, Kind::Search, far_off(), [(number, job.clone())]);
+            env.schedule_all(&jobs, Kind::Search, far_off(), [(number, Stake::CLUSTER, job.clone())]);
             while has_lasted.load(SeqCst) < 2 && !refused.contains(&number) {
                 sleep(Duration::from_millis(1)).await;
                 for (number, outcome) in jobs.take() {

@@ -8,7 +8,7 @@ use std::{marker::PhantomData, sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    Commit, Commits, DocKey, Filter, Level, PerIndex, SlotRange, View,
+    Commit, Commits, DocKey, Filter, Level, PerIndex, SlotRange, Stake, View,
     record::{Delete, Put},
 };
 pub use tidemark_requests::*;
@@ -34,6 +34,8 @@ pub struct Guarded<C> {
     pub fence: Commit,
     /// The level whose rules the answer must follow, unless no rule for words or ranks bears on it.
     pub rules: Option<Level>,
+    /// Whose time on the cores it counts as.
+    pub stake: Stake,
     pub call: C,
 }
 
@@ -79,6 +81,8 @@ pub struct Slice {
     pub load: Load,
     /// Some call of the batch is still waiting for commits.
     pub is_behind: bool,
+    /// While searches queue: how long a new one would wait, for each caller of the batch.
+    pub waits: Vec<(Stake, Duration)>,
     /// A call's place in the batch, and its encoded reply.
     pub answers: Vec<(u16, Result<Bytes, Refusal>)>,
 }
@@ -89,9 +93,11 @@ pub struct Load {
     pub applied: Commits,
     /// A level whose words its store has.
     pub level: Level,
-    /// How long a new search would wait for a thread.
+    /// How long a new search would wait for a thread, behind all the others.
     pub queue_wait: Duration,
-    /// What each further search adds to that.
+    /// The same for one that goes ahead of them, as far as a caller's first does.
+    pub least_wait: Duration,
+    /// What each further search adds to the queue.
     pub wait_per_search: Duration,
     /// How long the shard has had the request. The rest of the caller's wait was spent on the way.
     pub held: Duration,

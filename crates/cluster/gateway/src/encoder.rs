@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidemark_api::{ApiError, MadeBy, SearchRequest, Tokens, Vector};
-use tidemark_core::{Index, Models};
+use tidemark_core::{Index, Models, Stake};
 use tidemark_env::{Env, Lane};
 
 use tokio::time::{Instant, timeout_at};
@@ -13,7 +13,7 @@ use crate::{
     ranking::{check_timeout, parse_query},
 };
 
-/// Once a text has waited this long for a thread, more are refused, so that those admitted stay fast.
+/// Once a caller's texts wait this long for a thread, its next are refused, so that those admitted stay fast.
 const LONGEST_QUEUE: Duration = Duration::from_millis(250);
 
 /// Turns a question into a dense vector and token vectors.
@@ -33,6 +33,7 @@ pub fn loaded(encoder: Option<&Arc<dyn QueryEncoder>>) -> Result<Arc<dyn QueryEn
 /// Adds the vectors that the request lacks, or checks the origin of those that it has.
 pub async fn complete(
     mut request: SearchRequest,
+    stake: Stake,
     env: &Env,
     models: Option<&Models>,
     encoder: Option<&Arc<dyn QueryEncoder>>,
@@ -53,10 +54,10 @@ pub async fn complete(
     let encoder = loaded(encoder)?;
     let deadline = Instant::now() + check_timeout(&request)?;
     let busy = || overloaded("there is more text to encode than this gateway can do in time");
-    if env.load(Lane::Search).wait > LONGEST_QUEUE {
+    if env.wait_of(stake) > LONGEST_QUEUE {
         return Err(busy());
     }
-    let encode = env.run(Lane::Search, move || {
+    let encode = env.run_for(stake, Lane::Search, move || {
         let text = request.text.as_deref().unwrap_or_default();
         let query = parse_query(text, request.syntax)?;
         let sought = query.sought();

@@ -6,6 +6,7 @@ use std::{
     collections::BTreeMap,
     fmt, fs,
     io::{self, Write},
+    num::NonZeroU16,
     os::unix::fs::{MetadataExt, fchown},
     path::{Path, PathBuf},
     str::FromStr,
@@ -90,14 +91,34 @@ pub struct Key {
     /// Names the caller in the audit log.
     pub name: String,
     pub roles: Vec<Role>,
+    /// Its weight under overload. The usual one is left out of the file, which earlier programs can then still read.
+    #[serde(default = "usual_share", skip_serializing_if = "is_usual_share")]
+    pub share: NonZeroU16,
     /// BLAKE3 of the secret, in hex.
     hash: String,
 }
 
+fn usual_share() -> NonZeroU16 {
+    NonZeroU16::MIN
+}
+
+fn is_usual_share(share: &NonZeroU16) -> bool {
+    *share == usual_share()
+}
+
 impl Key {
+    /// A key with the usual share, and as yet no secret.
+    pub fn new(name: &str, roles: &[Role]) -> Self {
+        Self { name: name.into(), roles: roles.into(), share: usual_share(), hash: String::new() }
+    }
+
+    pub fn with_share(self, share: NonZeroU16) -> Self {
+        Self { share, ..self }
+    }
+
     /// Stands for every caller of a gateway that has no keys.
     pub fn local() -> Self {
-        Self { name: "local".into(), roles: vec![Role::Admin], hash: String::new() }
+        Self::new("local", &[Role::Admin])
     }
 
     pub fn may_only_search(&self) -> bool {
@@ -200,9 +221,14 @@ fn change(path: &Path, edit: impl FnOnce(&mut Keys) -> Result<(), KeyFileError>)
     replace().map_err(failed)
 }
 
-/// Adds a key to the file, making the file if need be, and returns its secret, which is kept nowhere.
+/// [`add`]s a key that has only a name and roles.
 pub fn create(path: &Path, name: &str, roles: &[Role]) -> Result<String, KeyFileError> {
-    if name.is_empty() || roles.is_empty() {
+    add(path, Key::new(name, roles))
+}
+
+/// Adds a key to the file, making the file if need be, and returns its secret, which is kept nowhere.
+pub fn add(path: &Path, key: Key) -> Result<String, KeyFileError> {
+    if key.name.is_empty() || key.roles.is_empty() {
         return Err(KeyFileError::Incomplete);
     }
     if !path.exists() {
@@ -218,10 +244,10 @@ pub fn create(path: &Path, name: &str, roles: &[Role]) -> Result<String, KeyFile
     let secret = format!("tm_{}", URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
     let hash = blake3::hash(secret.as_bytes()).to_string();
     change(path, |keys| {
-        if keys.iter().any(|key| key.name == name) {
-            return Err(KeyFileError::NameTaken(name.into()));
+        if keys.iter().any(|other| other.name == key.name) {
+            return Err(KeyFileError::NameTaken(key.name));
         }
-        keys.0.insert(hash.clone(), Arc::new(Key { name: name.into(), roles: roles.into(), hash }));
+        keys.0.insert(hash.clone(), Arc::new(Key { hash, ..key }));
         Ok(())
     })?;
     Ok(secret)

@@ -6,6 +6,7 @@
 //! Imports run one way: `http`, `routes` and `seals`, `services`, `ingest`, `ranking`, `view`, `fanout`.
 
 pub mod audit;
+mod caller;
 mod encoder;
 mod error;
 mod fanout;
@@ -23,6 +24,7 @@ mod services;
 mod staleness;
 mod view;
 
+pub use caller::Caller;
 pub use encoder::QueryEncoder;
 pub use gateway::Gateway;
-pub use routes::{reading::Caller, status::split_status};
+pub use routes::status::split_status;

@@ -6,7 +6,8 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 use futures::future::try_join_all;
 use tidemark_consensus::{Barrier, Passed};
 use tidemark_core::{
-    Closure, Commit, CommitStamp, Commits, FieldRoles, Index, Level, Partitioning, PerIndex, SlotRange, View,
+    Closure, Commit, CommitStamp, Commits, FieldRoles, Index, Level, Partitioning, PerIndex, SlotRange,
+    Stake, View,
 };
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Submission};
@@ -332,7 +333,10 @@ fn addressed<C: ShardCall>(
     let history = at.map(|stamp| (stamp.commit, stamp.hash));
     Addressed::new(
         slots,
-        vec![shard::encode(level, &Guarded { history, fence: Commit::ZERO, rules: None, call })],
+        vec![shard::encode(
+            level,
+            &Guarded { history, fence: Commit::ZERO, rules: None, stake: Stake::CLUSTER, call },
+        )],
     )
 }
 

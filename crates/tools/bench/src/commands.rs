@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::{Client, ClientOptions};
 use tidemark_core::Timestamp;
 use tidemark_workload::CorpusShape;
@@ -116,6 +116,9 @@ struct RunOptions {
     /// Also write the report as JSON
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// The API key that --flood uses, which must differ from --key
+    #[arg(long, value_name = "KEY", env = "TIDEMARK_FLOOD_KEY", hide_env_values = true)]
+    flood_key: Option<String>,
     #[command(flatten)]
     traffic: Traffic,
     #[command(flatten)]
@@ -170,6 +173,7 @@ async fn run_part(
     start: Option<Timestamp>,
 ) -> Result<Record> {
     let client = Client::new(&options.connection)?;
+    let flooder = if traffic.flood.is_some() { Some(flooder(options).await?) } else { None };
     let mut ledger = load::prepare(&client, &options.source, part).await?;
     if ledger.is_none() && part == Part::WHOLE {
         load::load(&client, &options.source, options.corpus, options.corpus.documents, part).await?;
@@ -178,7 +182,17 @@ async fn run_part(
     let ledger = ledger.context(EMPTY)?;
     let soon = Timestamp(since_epoch().as_millis() as i64).plus_millis(START_DELAY_MS);
     let plan = Plan::new(&ledger, traffic, start.unwrap_or(soon))?;
-    drive::drive(&options.connection, &options.source, &ledger, plan, part).await
+    drive::drive(&options.connection, flooder, &options.source, &ledger, plan, part).await
+}
+
+async fn flooder(RunOptions { flood_key, connection, .. }: &RunOptions) -> Result<Client> {
+    ensure!(
+        flood_key.is_some() && connection.key.is_some() && *flood_key != connection.key,
+        "--flood needs a cluster with API keys, and two of those: --key and --flood-key"
+    );
+    let client = Client::new(&ClientOptions { key: flood_key.clone(), ..connection.clone() })?;
+    client.status().await.context("cannot use --flood-key")?;
+    Ok(client)
 }
 
 async fn report(source: &Source, records: Vec<Record>) -> Result<Report> {

@@ -53,12 +53,16 @@ pub struct Traffic {
     /// New vectors move to a new region every 10 s, and a third of the searches aim at them
     #[arg(long, conflicts_with_all = ["dump", "mass_seal"])]
     pub drift: bool,
-    /// Shell commands that kill a node and, 25 s later, start it again
+    /// Shell commands that kill a node and, 25 s later, start it again, with its disk or an empty one
     #[arg(long, num_args = 2, value_names = ["KILL", "START"])]
     pub loss: Vec<String>,
     /// Shell commands that kill a zone's nodes and, five minutes later, start them again
     #[arg(long, num_args = 2, value_names = ["KILL", "START"], conflicts_with = "loss")]
     pub zone: Vec<String>,
+    /// After the calm, --flood-key offers twice this many searches a second: the most that the cluster answers
+    #[arg(long, value_name = "CAPACITY", value_parser = value_parser!(u32).range(1..=1_000_000))]
+    #[arg(conflicts_with = "overload")]
+    pub flood: Option<u32>,
     /// Start as the load ends, with a warm-up of 2 s, and judge every 10 s by itself
     #[arg(long)]
     pub fresh_load: bool,
@@ -76,6 +80,13 @@ pub struct Traffic {
     pub checks: u32,
     #[command(flatten)]
     pub queries: QueryShape,
+}
+
+impl Traffic {
+    /// Whether a node or a zone is lost.
+    pub fn has_loss(&self) -> bool {
+        [&self.loss, &self.zone].iter().any(|commands| !commands.is_empty())
+    }
 }
 
 /// Where this machine has the real text, if any.

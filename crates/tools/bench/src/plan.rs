@@ -27,6 +27,7 @@ const SKEW_SECONDS: Seconds = 60.0;
 const DUMP_SECONDS: Seconds = 50.0;
 const LOSS_SECONDS: Seconds = 25.0;
 const ZONE_LOSS_SECONDS: Seconds = 300.0;
+const FLOOD_FACTOR: u32 = 2;
 const OVERLOAD_FACTOR: u32 = 3;
 /// After an overload, the cluster has this long to be as it was before.
 pub const OVERLOAD_RECOVERY_SECONDS: Seconds = 30.0;
@@ -73,6 +74,10 @@ impl Plan {
             let measured = plan.measured().end - plan.measured().start;
             ensure!(needed < measured, "the overload and the recovery from it need --seconds above {needed}");
         }
+        ensure!(
+            plan.flood().is_none_or(|(_, during)| !during.is_empty()),
+            "the flood needs --seconds above --calm"
+        );
         ensure!(!plan.traffic.fresh_load || first_block == 0, "this cluster has had a run; load a new one");
         let block_after = |seconds| plan.first_block_from(plan.upset_time() + seconds);
         let (upset, dump_end) = (block_after(0.0), block_after(DUMP_SECONDS));
@@ -104,7 +109,13 @@ impl Plan {
     pub fn loss(&self) -> impl Iterator<Item = (&String, Seconds)> {
         let times = |away| [self.upset_time(), self.upset_time() + away];
         let of_node = self.traffic.loss.iter().zip(times(LOSS_SECONDS));
-        of_node.chain(self.traffic.zone.iter().zip(times(ZONE_LOSS_SECONDS)))
+        let of_zone = self.traffic.zone.iter().zip(times(ZONE_LOSS_SECONDS));
+        of_node.chain(of_zone)
+    }
+
+    /// The flood's rate, and when it runs.
+    pub fn flood(&self) -> Option<(f64, Range<Seconds>)> {
+        Some(((self.traffic.flood? * FLOOD_FACTOR).into(), self.upset_time()..self.measured().end))
     }
 
     pub fn overload(&self) -> Option<Range<Seconds>> {

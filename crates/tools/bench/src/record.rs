@@ -170,6 +170,8 @@ pub struct Searches {
     /// How late the generator sent its searches. It is part of their latency.
     pub lateness: Latency,
     pub misses: Findings,
+    #[serde(default)]
+    pub flood: Flood,
     pub violations: Findings,
     pub short_lists: u64,
     /// Answers in which some stage reported documents left out.
@@ -178,6 +180,13 @@ pub struct Searches {
     pub peak_paged_commits: usize,
     pub samples: Vec<Sample>,
     pub observations: Vec<Observation>,
+}
+
+/// The searches of the key that floods, which count in no other figure.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Flood {
+    pub sent: u64,
+    pub answered: u64,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -60,21 +60,21 @@ impl tidemark_check::Gateway for Client {
     }
 
     async fn search(&self, request: SearchRequest) -> Result<SearchResponse, Failure> {
-        self.call(|gateway| async move { gateway.search(request).await }).await
+        self.call(|gateway| async move { gateway.search(&Caller::local(), request).await }).await
     }
 
     async fn read(&self, index: Index, request: ReadRequest) -> Result<ReadResponse, Failure> {
-        self.call(|gateway| async move { gateway.read(Caller::Operator, index, request).await }).await
+        self.call(|gateway| async move { gateway.read(&Caller::local(), index, request).await }).await
     }
 
     async fn document(&self, id: &str, session: Session) -> Result<DocumentResponse, Failure> {
         let (id, query) = (id.to_owned(), DocumentQuery { session: Some(session) });
-        self.call(|gateway| async move { gateway.document(&id, query).await }).await
+        self.call(|gateway| async move { gateway.document(&Caller::local(), &id, query).await }).await
     }
 
     async fn missing(&self, index: Index) -> Result<MissingResponse, Failure> {
         self.call(
-            |gateway| async move { gateway.missing(Caller::Operator, index, MissingQuery::default()).await },
+            |gateway| async move { gateway.missing(&Caller::local(), index, MissingQuery::default()).await },
         )
         .await
     }

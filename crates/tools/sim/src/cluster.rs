@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tidemark_api::SearchRequest;
 use tidemark_core::{Commit, Commits, Index, Program};
 use tidemark_env::{Env, Testbed};
+use tidemark_gateway::Caller;
 use tidemark_gateway::Gateway;
 use tidemark_log::LogNode;
 use tidemark_map::{Identity, MapClient, NodeAction};
@@ -434,8 +435,9 @@ impl Cluster {
         }
         for client in self.clients() {
             let request = SearchRequest { text: Some("anything".into()), ..SearchRequest::default() };
-            let search = client
-                .call(|gateway| async move { gateway.ready().await.and(gateway.search(request).await) });
+            let search = client.call(|gateway| async move {
+                gateway.ready().await.and(gateway.search(&Caller::local(), request).await)
+            });
             search.await.map_err(|failure| anyhow!("{} does not answer: {failure}", client.address))?;
         }
         Ok(())

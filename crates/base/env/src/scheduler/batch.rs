@@ -12,10 +12,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tidemark_core::Stake;
 use tokio::sync::Notify;
 
 use super::{
-    queue::Kind,
+    lines::Kind,
     threads::{Core, Scheduler},
 };
 
@@ -29,6 +30,14 @@ pub enum Unserved {
     Overloaded,
     #[error("the deadline passed")]
     DeadlinePassed,
+}
+
+/// Why a job that would wait this long is not queued.
+pub(super) fn refusal(wait: Duration, now: Instant, deadline: Instant) -> Option<Unserved> {
+    if now >= deadline {
+        return Some(Unserved::DeadlinePassed);
+    }
+    (wait > LONGEST_WAIT.min(deadline - now)).then_some(Unserved::Overloaded)
 }
 
 /// Only the last job to end wakes the caller. Dropping it stops the jobs that have not ended.
@@ -57,6 +66,10 @@ impl<T> Results<T> {
         }
     }
 
+    pub fn is_unwanted(&self, deadline: Instant, now: Instant) -> bool {
+        now >= deadline || self.is_dropped.load(Relaxed)
+    }
+
     /// Runs one job, which takes turns if it has a `core`. In a simulation it has none, and no time passes.
     pub fn run(
         &self,
@@ -65,7 +78,7 @@ impl<T> Results<T> {
         job: impl FnOnce(&dyn Fn() -> bool) -> T,
         core: Option<&Core<'_>>,
     ) {
-        let is_unwanted = |now| now >= deadline || self.is_dropped.load(Relaxed);
+        let is_unwanted = |now| self.is_unwanted(deadline, now);
         if is_unwanted(tokio::time::Instant::now().into_std()) {
             return self.end(number, Ok(Err(Unserved::DeadlinePassed)));
         }
@@ -109,19 +122,17 @@ impl<T: Send + 'static> Batch<T> {
         scheduler: &Arc<Scheduler>,
         kind: Kind,
         deadline: Instant,
-        jobs: impl IntoIterator<Item = (u16, F)>,
+        jobs: impl IntoIterator<Item = (u16, Stake, F)>,
     ) where
         F: FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     {
         scheduler.submit(kind, |entry| {
-            for (number, job) in jobs {
+            for (number, stake, job) in jobs {
                 let results = self.expect();
-                if entry.now >= deadline {
-                    results.end(number, Ok(Err(Unserved::DeadlinePassed)));
-                } else if entry.wait() > LONGEST_WAIT.min(deadline - entry.now) {
-                    results.end(number, Ok(Err(Unserved::Overloaded)));
-                } else {
-                    entry.push(Box::new(move |core| results.run(number, deadline, job, Some(core))));
+                match refusal(entry.wait(stake), entry.now, deadline) {
+                    Some(refusal) => results.end(number, Ok(Err(refusal))),
+                    None => entry
+                        .push(stake, Box::new(move |core| results.run(number, deadline, job, Some(core)))),
                 }
             }
         });

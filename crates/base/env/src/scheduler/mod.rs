@@ -4,9 +4,12 @@
 //! jobs join one queue and run in turns. Most end within their first. One that does not is *parked* inside its
 //! `stop` callback, keeping its thread and its work so far, while its core goes to a job that has had less.
 //!
-//! [`queue`] decides who is next, [`threads`] hands the cores over, [`memory`] bounds what parked jobs keep, and [`batch`] is the caller's side.
+//! [`queue`] decides who is next, and [`lines`] which of the new jobs. [`threads`] hands the cores over,
+//! [`memory`] bounds what parked jobs keep, and [`batch`] is the caller's side.
 
 pub(crate) mod batch;
+pub(crate) mod lines;
 pub(crate) mod memory;
 pub(crate) mod queue;
+pub(crate) mod simulated;
 pub(crate) mod threads;

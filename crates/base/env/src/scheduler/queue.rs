@@ -1,9 +1,11 @@
 //! Decides which job has a core next. It has no threads and reads no clock.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
+
+use tidemark_core::Stake;
+
+use super::lines::{Kind, Lines};
+use crate::lanes::LaneLoad;
 
 /// How long a job keeps its core while others wait, for each core of the node. So sixteen slow searches that arrive
 /// together hold up the next for 20 ms.
@@ -22,35 +24,30 @@ const TURNS_PER_OLDEST: u64 = 20;
 /// Every second turn goes to the oldest parked job that is younger than this, and can still meet the latency goal.
 /// Otherwise a dear ordinary search would starve among many that are slightly cheaper.
 const IN_TIME: Duration = Duration::from_millis(150);
-/// A look-up goes ahead of the searches that came up to this long before it. So a search of three rounds waits
-/// in the queue once, and still a flood of look-ups can't starve the searches.
-const HEAD_START: Duration = Duration::from_millis(100);
 /// A turn this long is waiting for the disk or a lock, or never asks whether to stop. Its core counts as free.
 const STALL: Duration = LONGEST_TURN.saturating_mul(2);
 /// Waking a thread costs some tens of microseconds, so a further one must save the queue this much waiting.
 const WORTH_A_THREAD: Duration = Duration::from_micros(500);
-/// About how many of the latest jobs make up the expected length of a first turn.
-const REMEMBERED_TURNS: u32 = 128;
-
-/// Which part of a search a job is. It says nothing of the job's cost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// A round before or after the search itself, such as reading statistics or fetching hits.
-    Lookup,
-    Search,
-}
+/// A search that waits this long for its turn shows that the cores are short. A batch that arrives at once waits
+/// less, and gateways shed searches only from several times as long.
+const CROWDED_WAIT: Duration = Duration::from_millis(15);
+/// The cores count as short for this long afterwards, since a queue that has just emptied will soon fill again.
+const CROWDED_FOR: Duration = Duration::from_secs(1);
+/// Stands for a caller that has sent nothing yet.
+const NEWCOMER: Stake = Stake { caller: u64::MAX, ..Stake::CLUSTER };
 
 /// A job's right to a core, with what the job has had before.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Turn {
+pub(crate) struct Turn {
     /// Counts up in the order in which jobs start.
     pub job: u64,
+    stake: Stake,
     kind: Kind,
     arrived: Instant,
     pub served: Duration,
     pub began: Instant,
     /// Since the job arrived, or its last turn ended.
-    pub waited: Duration,
+    waited: Duration,
 }
 
 impl Turn {
@@ -62,46 +59,32 @@ impl Turn {
     }
 }
 
-pub(super) enum Next<New, Parked> {
+pub(crate) enum Next<New, Parked> {
     Start(New),
     Resume(Parked),
 }
 
-/// The jobs of one kind that have not started, in order of arrival.
-struct Line<New> {
-    jobs: VecDeque<(Instant, New)>,
-    mean_turn: Duration,
-}
-
-impl<New> Line<New> {
-    fn work(&self) -> Duration {
-        self.mean_turn * self.jobs.len() as u32
-    }
-
-    fn first_arrival(&self) -> Option<Instant> {
-        self.jobs.front().map(|(arrived, _)| *arrived)
-    }
-}
-
-pub(super) struct Queue<New, Parked> {
-    pub cores: usize,
+pub(crate) struct Queue<New, Parked> {
+    cores: usize,
     pub turn: Duration,
-    /// By [`Kind`].
-    lines: [Line<New>; 2],
+    lines: Lines<New>,
     /// Each with its last turn, whose `began` is when it was parked.
     parked: Vec<(Turn, Parked)>,
     running: Vec<Turn>,
     started: u64,
     parked_turns: u64,
-    /// The seconds of a core that parked jobs may have ahead of new ones.
-    parked_credit: f64,
+    /// The seconds of a core that parked jobs may have ahead of any new ones, and beyond that, ahead of the new ones
+    /// of callers that have had as much as theirs.
+    parked_credits: [f64; 2],
     /// The length of all the turns that have ended.
-    pub busy: Duration,
+    busy: Duration,
+    /// When a turn last began after more than [`CROWDED_WAIT`].
+    crowded_at: Option<Instant>,
 }
 
 impl<New, Parked> Queue<New, Parked> {
     pub fn new(cores: usize) -> Self {
-        let lines = [(); 2].map(|()| Line { jobs: VecDeque::new(), mean_turn: WORTH_A_THREAD });
+        let lines = Lines::new(cores, WORTH_A_THREAD);
         let (parked, running) = (Vec::new(), Vec::new());
         Self {
             cores,
@@ -111,13 +94,14 @@ impl<New, Parked> Queue<New, Parked> {
             running,
             started: 0,
             parked_turns: 0,
-            parked_credit: 0.0,
+            parked_credits: [0.0; 2],
             busy: Duration::ZERO,
+            crowded_at: None,
         }
     }
 
-    pub fn push(&mut self, kind: Kind, job: New, now: Instant) {
-        self.lines[kind as usize].jobs.push_back((now, job));
+    pub fn push(&mut self, stake: Stake, kind: Kind, job: New, now: Instant) {
+        self.lines.push(stake, kind, job, now);
     }
 
     pub fn parked(&self) -> usize {
@@ -125,7 +109,7 @@ impl<New, Parked> Queue<New, Parked> {
     }
 
     pub fn waiting(&self) -> usize {
-        self.parked.len() + self.lines.iter().map(|line| line.jobs.len()).sum::<usize>()
+        self.parked.len() + self.lines.len()
     }
 
     /// The time that parked jobs have for each second of the new ones', while both wait.
@@ -133,33 +117,54 @@ impl<New, Parked> Queue<New, Parked> {
     /// A few slow searches are hardly held up, and sixteen clients that send them without pause have a fifth of the
     /// cores, and what the others leave. But under an overload the parked jobs pile up, and soon take over. Few more
     /// are then started, and the wait shows it, so that new work is refused and work that has begun is not wasted.
-    fn parked_weight(&self) -> f64 {
-        (self.parked.len() as f64 / EVEN_WITH_NEW).powi(3).max(LEAST_PARKED_WEIGHT)
+    ///
+    /// They take over only from callers that have had as much as their own, so dear searches hold up no other key's.
+    fn parked_weight(&self, against: Option<Stake>) -> f64 {
+        (self.parked_for(against).count() as f64 / EVEN_WITH_NEW).powi(3).max(LEAST_PARKED_WEIGHT)
+    }
+
+    /// The places of the parked jobs, or of those whose callers have had no more than this one.
+    fn parked_for(&self, stake: Option<Stake>) -> impl Iterator<Item = usize> {
+        let counts = move |&place: &usize| {
+            stake.is_none_or(|it| self.lines.is_no_further(self.parked[place].0.stake, it))
+        };
+        (0..self.parked.len()).filter(counts)
     }
 
     /// How long new jobs take to get through this much work.
-    fn time_for(&self, work: Duration) -> Duration {
-        let for_parked = if self.parked.is_empty() { 0.0 } else { self.parked_weight() };
+    fn time_for(&self, work: Duration, stake: Option<Stake>) -> Duration {
+        let for_parked = if self.parked.is_empty() { 0.0 } else { self.parked_weight(stake) };
         work.mul_f64((1.0 + for_parked) / self.cores as f64)
     }
 
-    /// What one more search adds to the wait. It is longer on a slow or crowded machine.
-    pub fn wait_per_search(&self) -> Duration {
-        self.time_for(self.lines[Kind::Search as usize].mean_turn)
+    /// How long a new search would wait for its first turn, behind all the others. The work ahead of it shows a burst
+    /// at once, and the age of the first in line shows cores that have stopped.
+    fn wait(&self, now: Instant) -> Duration {
+        self.time_for(self.lines.work(), None).max(now - self.lines.first_arrival().unwrap_or(now))
     }
 
-    /// How long a new job would wait for its first turn. The work ahead of it shows a burst at once, and the age
-    /// of the first in line shows cores that have stopped.
-    pub fn wait(&self, kind: Kind, now: Instant) -> Duration {
-        let ahead = &self.lines[..=kind as usize];
-        let oldest = ahead.iter().filter_map(Line::first_arrival).min().unwrap_or(now);
-        self.time_for(ahead.iter().map(Line::work).sum()).max(now - oldest)
+    /// The same for one caller's job, which goes ahead of those of callers that have had more.
+    pub fn wait_of(&self, stake: Stake, kind: Kind, now: Instant) -> Duration {
+        let (work, oldest) = self.lines.ahead_of(stake, kind);
+        self.time_for(work, Some(stake)).max(now - oldest.unwrap_or(now))
+    }
+
+    pub fn load(&self, now: Instant) -> LaneLoad {
+        LaneLoad {
+            threads: self.cores,
+            queued: self.waiting(),
+            wait: self.wait(now),
+            least_wait: self.wait_of(NEWCOMER, Kind::Search, now),
+            // It is longer on a slow or crowded machine.
+            wait_per_job: self.time_for(self.lines.mean_turn(Kind::Search), None),
+            is_crowded: self.crowded_at.is_some_and(|at| now - at < CROWDED_FOR),
+            busy: self.busy,
+        }
     }
 
     /// Whether the waiting jobs are more than the threads that are awake will soon have done.
     pub fn wants_a_thread(&self) -> bool {
-        let work: Duration = self.lines.iter().map(Line::work).sum();
-        !self.parked.is_empty() || work >= WORTH_A_THREAD * self.running.len() as u32
+        !self.parked.is_empty() || self.lines.work() >= WORTH_A_THREAD * self.running.len() as u32
     }
 
     fn cores_in_use(&self, now: Instant) -> usize {
@@ -176,31 +181,36 @@ impl<New, Parked> Queue<New, Parked> {
         if self.cores_in_use(now) >= self.cores || self.running.len() >= 2 * self.cores {
             return None;
         }
-        let kind = match self.lines.each_ref().map(Line::first_arrival) {
-            [None, None] => return self.next_parked(now),
-            _ if self.parked_credit > 0.0 && !self.parked.is_empty() => {
-                self.parked_credit -= self.turn.as_secs_f64();
-                return self.next_parked(now);
+        let Some(stake) = self.lines.first() else { return self.next_parked(None, now) };
+        for (credit, of) in [None, Some(stake)].into_iter().enumerate() {
+            if self.parked_credits[credit] > 0.0 && self.parked_for(of).next().is_some() {
+                self.parked_credits[credit] -= self.turn.as_secs_f64();
+                return self.next_parked(of, now);
             }
-            [Some(lookup), Some(search)] if lookup > search + HEAD_START => Kind::Search,
-            [Some(_), _] => Kind::Lookup,
-            [None, Some(_)] => Kind::Search,
-        };
-        let (arrived, job) = self.lines[kind as usize].jobs.pop_front()?;
+        }
+        let (kind, arrived, job) = self.lines.pop(stake)?;
         self.started += 1;
         let turn = Turn {
             job: self.started,
+            stake,
             kind,
             arrived,
             served: Duration::ZERO,
             began: now,
             waited: now - arrived,
         };
-        self.running.push(turn);
+        self.begin(turn);
         Some((turn, Next::Start(job)))
     }
 
-    fn next_parked(&mut self, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
+    fn begin(&mut self, turn: Turn) {
+        if turn.waited > CROWDED_WAIT {
+            self.crowded_at = Some(turn.began);
+        }
+        self.running.push(turn);
+    }
+
+    fn next_parked(&mut self, of: Option<Stake>, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
         let number = self.parked_turns + 1;
         // The least served goes first. Within a factor of two it is the older, so that equals end one by one.
         let rank = |turn: &Turn| {
@@ -208,7 +218,7 @@ impl<New, Parked> Queue<New, Parked> {
                 number.is_multiple_of(TURNS_PER_OLDEST) || number % 2 == 1 && now - turn.arrived < IN_TIME;
             ((!goes_by_age).then(|| turn.served.as_micros().checked_ilog2()), turn.job)
         };
-        let place = (0..self.parked.len()).min_by_key(|&place| rank(&self.parked[place].0))?;
+        let place = self.parked_for(of).min_by_key(|&place| rank(&self.parked[place].0))?;
         self.parked_turns = number;
         Some(self.resume(place, now))
     }
@@ -216,7 +226,7 @@ impl<New, Parked> Queue<New, Parked> {
     fn resume(&mut self, place: usize, now: Instant) -> (Turn, Next<New, Parked>) {
         let (last, job) = self.parked.swap_remove(place);
         let turn = Turn { began: now, waited: now - last.began, ..last };
-        self.running.push(turn);
+        self.begin(turn);
         (turn, Next::Resume(job))
     }
 
@@ -225,12 +235,18 @@ impl<New, Parked> Queue<New, Parked> {
         self.running.retain(|running| running.job != turn.job);
         let length = now - turn.began;
         self.busy += length;
+        self.lines.charge(turn.stake, length);
         if turn.served.is_zero() {
-            let mean = &mut self.lines[turn.kind as usize].mean_turn;
-            *mean = (*mean * (REMEMBERED_TURNS - 1) + length.min(self.turn)) / REMEMBERED_TURNS;
-            // The bound keeps credit that went unused from being spent in one stretch.
-            let earned = length.min(STALL).as_secs_f64() * self.parked_weight();
-            self.parked_credit = self.parked_credit.min(self.turn.as_secs_f64() * self.cores as f64) + earned;
+            self.lines.note_first_turn(turn.kind, length.min(self.turn));
+            let weights = [LEAST_PARKED_WEIGHT, self.parked_weight(Some(turn.stake)) - LEAST_PARKED_WEIGHT];
+            for (credit, weight) in self.parked_credits.iter_mut().zip(weights).filter(|it| it.1 > 0.0) {
+                // The bound keeps credit that went unused from being spent in one stretch.
+                let kept = credit.min(self.turn.as_secs_f64() * self.cores as f64);
+                *credit = kept + length.min(STALL).as_secs_f64() * weight;
+            }
+            if self.parked.is_empty() {
+                self.parked_credits[1] = 0.0;
+            }
         }
         self.parked
             .extend(parked.map(|job| (Turn { served: turn.served + length, began: now, ..turn }, job)));
@@ -267,7 +283,11 @@ mod tests {
         }
 
         fn add(&mut self, kind: Kind, name: char, millis: u32) {
-            self.queue.push(kind, (name, MS * millis), self.now);
+            self.add_for(Stake::CLUSTER, kind, name, millis);
+        }
+
+        fn add_for(&mut self, stake: Stake, kind: Kind, name: char, millis: u32) {
+            self.queue.push(stake, kind, (name, MS * millis), self.now);
         }
 
         /// The names of the jobs that have the next turns.
@@ -339,7 +359,7 @@ mod tests {
             machine.add(Kind::Search, 's', 9);
             machine.run(2);
         }
-        assert!(machine.queue.wait(Kind::Search, machine.now) > IN_TIME && machine.queue.parked() < 50);
+        assert!(machine.queue.wait(machine.now) > IN_TIME && machine.queue.parked() < 50);
     }
 
     #[test]
@@ -370,13 +390,85 @@ mod tests {
         let mut machine = Machine::new();
         (0..1400).for_each(|_| machine.add(Kind::Search, 's', 2));
         machine.run(1400);
-        assert_eq!(machine.queue.wait(Kind::Search, machine.now), Duration::ZERO);
+        assert_eq!(machine.queue.wait(machine.now), Duration::ZERO);
         (0..50).for_each(|_| machine.add(Kind::Search, 's', 2));
-        let wait = |kind, later| machine.queue.wait(kind, machine.now + later).as_millis();
+        let wait = |kind, later| machine.queue.wait_of(Stake::CLUSTER, kind, machine.now + later).as_millis();
         assert_eq!(
             [wait(Kind::Search, MS), wait(Kind::Lookup, MS), wait(Kind::Search, 300 * MS)],
             [99, 0, 300]
         );
+    }
+
+    fn stake(caller: u64, share: u16) -> Stake {
+        Stake { caller, share: share.try_into().unwrap() }
+    }
+
+    #[test]
+    fn callers_that_all_wait_have_time_by_their_shares_whatever_their_jobs_cost() {
+        let mut machine = Machine::new();
+        for (stake, kind, name, millis) in [
+            (stake(1, 1), Kind::Search, 'a', 1),
+            (stake(2, 1), Kind::Search, 'b', 3),
+            (stake(3, 3), Kind::Search, 'c', 2),
+            (stake(4, 1), Kind::Lookup, 'd', 1),
+        ] {
+            (0..5000).for_each(|_| machine.add_for(stake, kind, name, millis));
+        }
+        machine.run(300);
+        let turns = machine.run(2300);
+        let millis =
+            [('a', 1), ('b', 3), ('c', 2), ('d', 1)].map(|(name, each)| turns.matches(name).count() * each);
+        assert!(
+            millis.iter().zip([600, 600, 1800, 600]).all(|(had, due)| had.abs_diff(due) < 10),
+            "{millis:?}"
+        );
+    }
+
+    #[test]
+    fn a_long_line_is_its_callers_alone() {
+        let (mut machine, flood, light) = (Machine::new(), stake(1, 1), stake(2, 1));
+        (0..1500).for_each(|_| machine.add_for(flood, Kind::Search, 'f', 1));
+        machine.run(1000);
+        let wait = |machine: &Machine, stake| machine.queue.wait_of(stake, Kind::Search, machine.now);
+        for _ in 0..10 {
+            assert!(wait(&machine, flood) > 400 * MS && wait(&machine, light).is_zero());
+            assert_eq!(machine.queue.load(machine.now).least_wait, Duration::ZERO);
+            (0..4).for_each(|_| machine.add_for(light, Kind::Search, 'l', 1));
+            assert_eq!(machine.run(9), "llllfffff");
+        }
+    }
+
+    #[test]
+    fn a_pile_of_parked_jobs_holds_up_only_its_callers_new_ones() {
+        let (mut machine, dear, light) = (Machine::new(), stake(1, 1), stake(2, 1));
+        (0..200).for_each(|_| machine.add_for(dear, Kind::Search, 'D', 100_000));
+        for _ in 0..3000 {
+            machine.add_for(light, Kind::Search, 'l', 1);
+            assert!(machine.queue.wait_of(light, Kind::Search, machine.now) < 10 * MS);
+            assert!(machine.run(3).contains('l'));
+        }
+        assert!((32..200).contains(&machine.queue.parked()), "{}", machine.queue.parked());
+    }
+
+    #[test]
+    fn many_callers_with_one_job_each_go_in_order_and_all_see_the_wait() {
+        let mut machine = Machine::new();
+        for (caller, name) in (1..=26).rev().zip('a'..='z') {
+            machine.add_for(stake(caller, 1), Kind::Search, name, 1);
+            machine.now += Duration::from_micros(1);
+        }
+        let load = machine.queue.load(machine.now);
+        assert_eq!((load.least_wait, machine.run(26)), (load.wait, String::from_iter('a'..='z')));
+    }
+
+    #[test]
+    fn time_that_nobody_wanted_is_soon_forgiven() {
+        let (mut machine, early, late) = (Machine::new(), stake(1, 1), stake(2, 1));
+        machine.add_for(early, Kind::Search, 'e', 9000);
+        machine.run(3000);
+        (0..1000).for_each(|_| machine.add_for(late, Kind::Search, 'l', 1));
+        machine.add_for(early, Kind::Search, 'e', 1);
+        assert!(machine.run(230).contains('e'));
     }
 
     #[test]

@@ -14,10 +14,12 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
+use tidemark_core::Stake;
 
 use super::{
+    lines::Kind,
     memory::{self, Holdings},
-    queue::{Kind, Next, Queue, Turn},
+    queue::{Next, Queue, Turn},
 };
 use crate::{
     cores::{Cores, Place, Thread},
@@ -34,11 +36,6 @@ const IDLE_LIMIT: Duration = Duration::from_secs(2);
 /// The allocator keeps megabytes for each thread. A thread gives them up before it sleeps, if this many others sleep already.
 /// So a rush costs that memory only for the threads that run. It is more than sleep under a load that a node keeps up with.
 const MOST_SLEEPERS_WITH_MEMORY: usize = 32;
-/// A search that waits this long for its turn shows that the cores are short. A batch that arrives at once waits
-/// less, and gateways shed searches only from several times as long.
-const CROWDED_WAIT: Duration = Duration::from_millis(15);
-/// The cores count as short for this long afterwards, since a queue that has just emptied will soon fill again.
-const CROWDED_FOR: Duration = Duration::from_secs(1);
 
 static RELEASE_MEMORY: OnceLock<fn()> = OnceLock::new();
 
@@ -68,8 +65,6 @@ struct State {
     queue: Queue<Job, Sleeper>,
     /// The last to fall idle is woken first, as its caches are the warmest.
     idle: Vec<Sleeper>,
-    /// When a turn last began after more than [`CROWDED_WAIT`].
-    crowded_at: Option<Instant>,
     holdings: Holdings,
 }
 
@@ -81,24 +76,20 @@ pub(crate) struct Entry<'a> {
 }
 
 impl Entry<'_> {
-    /// How long the next job would wait.
-    pub fn wait(&self) -> Duration {
-        self.queue.wait(self.kind, self.now)
+    /// How long a caller's next job would wait.
+    pub fn wait(&self, stake: Stake) -> Duration {
+        self.queue.wait_of(stake, self.kind, self.now)
     }
 
-    pub fn push(&mut self, job: Job) {
-        self.queue.push(self.kind, job, self.now);
+    pub fn push(&mut self, stake: Stake, job: Job) {
+        self.queue.push(stake, self.kind, job, self.now);
     }
 }
 
 impl Scheduler {
     pub fn new(cores: usize) -> Arc<Self> {
-        let state = Mutex::new(State {
-            queue: Queue::new(cores),
-            idle: Vec::new(),
-            crowded_at: None,
-            holdings: Holdings::default(),
-        });
+        let state =
+            Mutex::new(State { queue: Queue::new(cores), idle: Vec::new(), holdings: Holdings::default() });
         Arc::new(Self { cores: Cores::new(), state })
     }
 
@@ -109,15 +100,11 @@ impl Scheduler {
     }
 
     pub fn load(&self) -> LaneLoad {
-        let (State { queue, crowded_at, .. }, now) = (&*self.state.lock(), Instant::now());
-        LaneLoad {
-            threads: queue.cores,
-            queued: queue.waiting(),
-            wait: queue.wait(Kind::Search, now),
-            wait_per_job: queue.wait_per_search(),
-            is_crowded: crowded_at.is_some_and(|at| now - at < CROWDED_FOR),
-            busy: queue.busy,
-        }
+        self.state.lock().queue.load(Instant::now())
+    }
+
+    pub fn wait_of(&self, stake: Stake) -> Duration {
+        self.state.lock().queue.wait_of(stake, Kind::Search, Instant::now())
     }
 
     pub fn has_idle_core(&self) -> bool {
@@ -132,9 +119,6 @@ impl Scheduler {
         while (grants.is_empty() || state.queue.wants_a_thread())
             && let Some((turn, next)) = state.queue.next(now)
         {
-            if turn.waited > CROWDED_WAIT {
-                state.crowded_at = Some(now);
-            }
             let (sleeper, job) = match next {
                 Next::Resume(sleeper) => (Some(sleeper), None),
                 Next::Start(job) => (state.idle.pop(), Some(job)),

@@ -252,6 +252,7 @@ impl Delivery {
             .replica
             .note_load(slice.load, (is_first && attempt.link == Link::Search).then_some(attempt.sent));
         attempt.is_behind = slice.is_behind;
+        self.shards.shedding.hear(&slice.waits, slice.load.queue_wait);
         let mut settled = 0;
         for (place, answer) in slice.answers {
             let Some(number) = attempt.owed.get_mut(usize::from(place)).and_then(Option::take) else {

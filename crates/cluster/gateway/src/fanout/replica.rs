@@ -38,6 +38,7 @@ pub struct Standing {
     /// Newer than `progress`, since every reply brings it up to date.
     pub applied: Commits,
     pub queue_wait: Duration,
+    pub least_wait: Duration,
     wait_per_search: Duration,
     /// A moving mean of the time that a request and its reply spend on the way.
     pub transit: Duration,
@@ -79,6 +80,7 @@ impl Standing {
         }
         self.applied = self.applied.merge(load.applied);
         (self.queue_wait, self.wait_per_search) = (load.queue_wait, load.wait_per_search);
+        self.least_wait = load.least_wait;
         (self.heard, self.silent) = (Some(now), false);
     }
 }

@@ -22,7 +22,7 @@ use super::{
     codebooks,
     replica::{Replica, Replicas},
     rotation,
-    shedding::HedgeBudget,
+    shedding::{HedgeBudget, Shedding},
 };
 use crate::metrics::Metrics;
 
@@ -44,6 +44,7 @@ pub struct Shards {
     /// Shards of any other refuse to read.
     pub(super) era: Option<u64>,
     pub(super) hedges: HedgeBudget,
+    pub(super) shedding: Arc<Shedding>,
     pub(super) metrics: Arc<Metrics>,
     /// Those of the partitioning that this gateway uses.
     replicas: Arc<ArcSwap<Replicas>>,
@@ -81,6 +82,7 @@ impl Shards {
             codebooks: Arc::default(),
             rules: Mutex::new(Level::OLDEST),
             hedges: HedgeBudget::default(),
+            shedding: Arc::default(),
             metrics,
         });
         shards.env.spawn(codebooks::follow(

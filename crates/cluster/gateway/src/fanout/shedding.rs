@@ -7,15 +7,20 @@
 //! That length is a trade. A search that is refused is lost, so a rush or a merge may make a long queue. But a queue
 //! that lasts only makes every search late, so it is cut once searches have been refused for a while.
 //!
+//! Each caller has such a share of its own, which goes by its own wait. Shards serve callers fairly, so only one that
+//! wants more than its share of their time has a long wait, and only it is refused, through whichever gateways it comes.
+//!
 //! A slow link or a slow search makes no queue, and sheds nothing.
 
 use std::{
+    collections::BTreeMap,
     sync::atomic::{AtomicI64, Ordering::Relaxed},
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
+use tidemark_core::Stake;
 
 use crate::error::overloaded;
 
@@ -35,19 +40,88 @@ const IDLE_WAVE: Duration = Duration::from_millis(2);
 const LASTING_SHARE: f64 = 0.1;
 /// What scaling starts from after a long stall, so that searches are all let in again within a second or so.
 const LEAST_SHARE: f64 = 0.05;
+/// About how many waves a shard's word on a caller's wait counts for.
+const HEARD_WAVES: f64 = 8.0;
+/// A queue that is shorter than this says little of whose it would be if it grew.
+const TELLING_QUEUE: Duration = Duration::from_millis(20);
+/// What a refusal costs the gateway, in searches.
+const REFUSAL_COST: f64 = 0.25;
+/// A caller that has sent nothing for this many waves is forgotten. That is longer than `Retry-After`.
+const FORGOTTEN_WAVES: u32 = 1024;
+
+/// How long searches wait.
+#[derive(Clone, Copy, Default)]
+pub struct Waits {
+    /// At the shards, behind all the others.
+    pub shards: Duration,
+    /// There too, for a caller's first.
+    pub least: Duration,
+    /// For this gateway's own threads.
+    pub gateway: Duration,
+}
+
+impl Waits {
+    pub fn longest(self) -> Duration {
+        self.shards.max(self.gateway)
+    }
+}
 
 #[derive(Default)]
 pub struct Shedding(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    queue_wait: Duration,
-    /// The share of searches to refuse, and its two moving means.
+    waits: Waits,
+    accounts: BTreeMap<Stake, Account>,
+    /// What a caller without an account starts from.
+    newcomer: Account,
+    /// The shares that searches have been charged since the last refusal. Each refusal falls on a search in
+    /// proportion to its charge, so even callers that send one search each lose their part.
+    charged: f64,
+}
+
+#[derive(Clone, Default)]
+struct Account {
+    /// The share of the caller's searches to refuse, and its two moving means.
     share: f64,
     lately: f64,
     for_a_while: f64,
-    /// The shares that searches have been charged since the last refusal.
-    charged: f64,
+    /// Fading sums of the seconds that shards have said the caller would wait, and of their whole queues at those times.
+    own_waits: f64,
+    whole_waits: f64,
+    /// A fading sum of what its searches have cost this gateway.
+    cost: f64,
+    silent_waves: u32,
+}
+
+impl Account {
+    /// `usual_cost` is that of the caller of a typical search, and `weight` this one's [`Stake::share`].
+    fn wait(&self, waits: Waits, weight: f64, usual_cost: f64) -> Duration {
+        let of_shards = self.own_waits / self.whole_waits.max(TELLING_QUEUE.as_secs_f64());
+        // The gateway's threads serve all callers alike, so their queue is laid to those that cost it most.
+        let of_gateway = ((self.cost + 1.0) / weight / usual_cost.max(f64::EPSILON)).powi(3);
+        waits
+            .least
+            .max(waits.shards.mul_f64(of_shards.min(1.0)))
+            .max(waits.gateway.mul_f64(of_gateway.min(1.0)))
+    }
+
+    fn pass_wave(&mut self, wait: Duration, idle: Duration) {
+        // One report of a long queue must not count as many.
+        let missed = if wait < STANDING_QUEUE { idle.div_duration_f64(IDLE_WAVE) as u32 } else { 0 };
+        for _ in 0..=missed {
+            let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((self.for_a_while / LASTING_SHARE).min(1.0));
+            let scale = FULL_QUEUE.saturating_sub(wait).div_duration_f64(FULL_QUEUE - (LONGEST_QUEUE - cut));
+            let let_in = (1.0 - self.lately).max(LEAST_SHARE) * scale;
+            self.share = 1.0 - let_in.min(1.0);
+            self.lately += (self.share - self.lately) / REMEMBERED_WAVES;
+            self.for_a_while += (self.share - self.for_a_while) / LASTING_WAVES;
+            self.own_waits -= self.own_waits / HEARD_WAVES;
+            self.whole_waits -= self.whole_waits / HEARD_WAVES;
+            self.cost -= self.cost / REMEMBERED_WAVES;
+            self.silent_waves = self.silent_waves.saturating_add(1);
+        }
+    }
 }
 
 /// Leave to make one search.
@@ -55,32 +129,47 @@ pub struct Admitted;
 
 impl Shedding {
     /// Once for each wave. `idle` is how much later than its pace it began, for lack of requests.
-    pub fn set_queue_wait(&self, wait: Duration, idle: Duration) {
-        let state = &mut *self.0.lock();
-        // One report of a long queue must not count as many.
-        let missed = if wait < STANDING_QUEUE { idle.div_duration_f64(IDLE_WAVE) as u32 } else { 0 };
-        for _ in 0..=missed {
-            let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((state.for_a_while / LASTING_SHARE).min(1.0));
-            let scale = FULL_QUEUE.saturating_sub(wait).div_duration_f64(FULL_QUEUE - (LONGEST_QUEUE - cut));
-            let let_in = (1.0 - state.lately).max(LEAST_SHARE) * scale;
-            (state.queue_wait, state.share) = (wait, 1.0 - let_in.min(1.0));
-            state.lately += (state.share - state.lately) / REMEMBERED_WAVES;
-            state.for_a_while += (state.share - state.for_a_while) / LASTING_WAVES;
+    pub fn set_waits(&self, waits: Waits, idle: Duration) {
+        let State { accounts, newcomer, waits: latest, .. } = &mut *self.0.lock();
+        *latest = waits;
+        accounts.retain(|_, account| account.silent_waves < FORGOTTEN_WAVES);
+        let weight = |stake: &Stake| f64::from(stake.share.get());
+        let squares: f64 = accounts.iter().map(|(stake, account)| account.cost.powi(2) / weight(stake)).sum();
+        let usual_cost = squares / accounts.values().map(|account| account.cost).sum::<f64>().max(1.0);
+        let all = accounts.iter_mut().map(|(stake, account)| (weight(stake), account));
+        for (weight, account) in all.chain([(1.0, newcomer)]) {
+            account.pass_wave(account.wait(waits, weight, usual_cost), idle);
+        }
+    }
+
+    /// Takes in how long some callers would wait at a shard whose whole queue is `whole`.
+    pub fn hear(&self, waits: &[(Stake, Duration)], whole: Duration) {
+        for (stake, wait) in waits {
+            if let Some(account) = self.0.lock().accounts.get_mut(stake) {
+                account.own_waits += wait.min(&whole).as_secs_f64();
+                account.whole_waits += whole.as_secs_f64();
+            }
         }
     }
 
     pub fn queue_wait(&self) -> Duration {
-        self.0.lock().queue_wait
+        self.0.lock().waits.longest()
     }
 
-    pub fn admit(&self) -> Result<Admitted, ApiError> {
-        let state = &mut *self.0.lock();
-        state.charged += state.share;
-        if state.charged < 1.0 {
+    pub fn admit(&self, stake: Stake) -> Result<Admitted, ApiError> {
+        let State { accounts, newcomer, charged, .. } = &mut *self.0.lock();
+        let account = accounts.entry(stake).or_insert_with(|| newcomer.clone());
+        account.silent_waves = 0;
+        *charged += account.share;
+        if *charged < 1.0 {
+            account.cost += 1.0;
             return Ok(Admitted);
         }
-        state.charged -= 1.0;
-        Err(overloaded("there are more searches than can be answered in time"))
+        *charged -= 1.0;
+        account.cost += REFUSAL_COST;
+        Err(overloaded(
+            "there are more searches than can be answered in time, and this key has had its share",
+        ))
     }
 }
 
@@ -116,6 +205,14 @@ mod tests {
 
     use super::*;
 
+    const ONLY: Stake = Stake::CLUSTER;
+
+    /// Reports a queue that is all one caller's.
+    fn report_own(shedding: &Shedding, wait: Duration, idle: Duration) {
+        shedding.hear(&[(ONLY, wait)], wait);
+        shedding.set_waits(Waits { shards: wait, ..Waits::default() }, idle);
+    }
+
     /// Offers searches to shards that finish four a millisecond, and whose queue is known 100 ms late. Returns the
     /// last second's refusals, answers and longest wait in milliseconds.
     fn serve(offered_per_ms: impl Fn(u64) -> u64) -> (u64, u64, u64) {
@@ -128,9 +225,9 @@ mod tests {
             reports.push_back(queued / 4);
             let report = Duration::from_millis(reports.pop_front().unwrap());
             if tick % 10 == 0 {
-                shedding.set_queue_wait(report, Duration::ZERO);
+                report_own(&shedding, report, Duration::ZERO);
             }
-            let admitted = (0..offered_per_ms(tick)).filter(|_| shedding.admit().is_ok()).count() as u64;
+            let admitted = (0..offered_per_ms(tick)).filter(|_| shedding.admit(ONLY).is_ok()).count() as u64;
             let answered = (queued + admitted).min(4);
             queued = queued + admitted - answered;
             outcome = (
@@ -156,12 +253,48 @@ mod tests {
     #[test]
     fn an_idle_gateway_stops_refusing_within_a_second() {
         let (shedding, mut waves) = (Shedding::default(), 0);
-        (0..500).for_each(|_| shedding.set_queue_wait(FULL_QUEUE, Duration::ZERO));
-        while (0..100).any(|_| shedding.admit().is_err()) {
-            shedding.set_queue_wait(Duration::ZERO, Duration::from_millis(35));
+        shedding.admit(ONLY).unwrap();
+        (0..500).for_each(|_| report_own(&shedding, FULL_QUEUE, Duration::ZERO));
+        while (0..100).any(|_| shedding.admit(ONLY).is_err()) {
+            report_own(&shedding, Duration::ZERO, Duration::from_millis(35));
             waves += 1;
         }
         assert!(waves <= 25, "it took {waves} waves of 40 ms");
+    }
+
+    /// The gateway's own threads get through 40 searches a wave. Returns each caller's answers in the last 100 waves.
+    fn serve_at_the_gateway(offers: impl Fn(u64) -> Vec<(Stake, u64)>) -> BTreeMap<u64, u64> {
+        let (shedding, mut queued, mut answers) = (Shedding::default(), 0u64, BTreeMap::new());
+        for wave in 0..1000 {
+            let gateway = Duration::from_millis(queued / 4);
+            assert!(wave < 900 || gateway < LONGEST_QUEUE, "{gateway:?}");
+            shedding.set_waits(Waits { gateway, ..Waits::default() }, Duration::ZERO);
+            for (stake, offered) in offers(wave) {
+                let admitted = (0..offered).filter(|_| shedding.admit(stake).is_ok()).count() as u64;
+                *answers.entry(stake.caller).or_default() += if wave >= 900 { admitted } else { 0 };
+                queued += admitted;
+            }
+            queued = queued.saturating_sub(40);
+        }
+        answers
+    }
+
+    #[test]
+    fn a_gateway_that_is_itself_overloaded_refuses_the_caller_that_costs_it_most() {
+        let (usual, flood) = (Stake { caller: 1, ..ONLY }, Stake { caller: 2, ..ONLY });
+        let answers =
+            serve_at_the_gateway(|wave| vec![(usual, 19), (flood, if wave > 300 { 80 } else { 0 })]);
+        assert!(answers[&1] == 1900 && answers[&2] > 2000, "{answers:?}");
+        let weighty = Stake { share: 4.try_into().unwrap(), ..usual };
+        assert_eq!(serve_at_the_gateway(|_| vec![(weighty, 30), (flood, 80)])[&1], 3000);
+    }
+
+    #[test]
+    fn an_overload_by_callers_that_send_one_search_each_is_shed() {
+        let answers = serve_at_the_gateway(|wave| {
+            Vec::from_iter((0..60).map(|it| (Stake { caller: (wave * 60 + it) % 9000, ..ONLY }, 1)))
+        });
+        assert!(answers.values().sum::<u64>().abs_diff(4000) < 100);
     }
 
     #[test]

@@ -78,6 +78,14 @@ impl Survey {
         self.standings.iter().map(|partition| shortest_wait(partition)).max().unwrap_or_default()
     }
 
+    /// The same for a caller's first search, which may go ahead of the others.
+    pub fn least_wait(&self) -> Duration {
+        let sound = |partition: &Vec<Standing>| {
+            partition.iter().filter(|it| it.is_sound()).map(|it| it.least_wait).min()
+        };
+        self.standings.iter().filter_map(sound).max().unwrap_or_default()
+    }
+
     /// Whether searches queue on all of a partition's replicas that take them.
     pub fn is_crowded(&self, partition: usize) -> bool {
         is_crowded(&self.standings[partition])

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Commits, Index, Partitioning, SlotRange, TokenBits};
+use tidemark_core::{Commit, Commits, Index, Partitioning, SlotRange, Stake, TokenBits};
 use tidemark_env::{Env, Testbed};
 use tidemark_rpc::{CallError, Router, Rpc};
 use tidemark_wire::{
@@ -49,7 +49,8 @@ async fn serve(env: Env, place: usize) -> Arc<Mutex<Script>> {
     let (polled, called) = (script.clone(), script.clone());
     router.route(move |_: WatchProgress, _| {
         let progress = Progress { slots: Some(SlotRange::ALL), ready: true, ..Progress::default() };
-        std::future::ready(Ok((progress, polled.lock().load)))
+        let load = polled.lock().load;
+        std::future::ready(Ok((progress, Load { least_wait: load.queue_wait, ..load })))
     });
     router.route_in_parts(move |batch: Addressed<Gather>, _, slices| {
         called.lock().batches.push(batch.calls.len());
@@ -67,8 +68,8 @@ async fn serve(env: Env, place: usize) -> Arc<Mutex<Script>> {
                 let answers = done.map(|call| {
                     (call.0, refusal.clone().map_or(Ok(shard::encode(Default::default(), &place)), Err))
                 });
-                let load = Load { held: arrived.elapsed(), ..load };
-                let slice = Slice { load, is_behind, answers: answers.collect() };
+                let load = Load { held: arrived.elapsed(), least_wait: load.queue_wait, ..load };
+                let slice = Slice { load, is_behind, waits: Vec::new(), answers: answers.collect() };
                 if owed.is_empty() {
                     return Ok(slice);
                 }
@@ -167,7 +168,7 @@ impl Partition {
     async fn shed_of_a_steady_load(&self) -> usize {
         let searches = (0..1000).map(|number| async move {
             sleep(Duration::from_millis(2 * number)).await;
-            self.waves.shedding.admit().ok()?;
+            self.waves.shedding.admit(Stake::CLUSTER).ok()?;
             Some(self.call(USUAL_MS).await.unwrap())
         });
         join_all(searches).await.iter().filter(|answer| answer.is_none()).count()
@@ -249,7 +250,7 @@ async fn hedges_do_not_multiply_the_load_on_a_partition_that_is_slow_throughout(
     partition.wave(2000, USUAL_MS).await;
     assert!((2000..2300).contains(&partition.calls()), "{} calls", partition.calls());
     partition.waves.next().await;
-    partition.waves.shedding.admit().err().expect("such queues shed searches");
+    partition.waves.shedding.admit(Stake::CLUSTER).err().expect("such queues shed searches");
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,7 +24,7 @@ use super::{
     delivery::Delivery,
     rotation::Rotation,
     shards::Shards,
-    shedding::Shedding,
+    shedding::{Shedding, Waits},
     survey::Survey,
 };
 
@@ -76,7 +76,7 @@ fn seat(
 }
 
 pub struct Waves {
-    pub shedding: Shedding,
+    pub shedding: Arc<Shedding>,
     /// The requests of the wave that has not started yet.
     boarding: Mutex<Vec<oneshot::Sender<Seat>>>,
     boarded: Notify,
@@ -104,7 +104,7 @@ impl Waves {
         let mut rotation = Rotation::new(shards.partitions(), Instant::now());
         let survey = Survey::take(&shards, &mut rotation, Commits::default());
         let waves = Arc::new(Self {
-            shedding: Shedding::default(),
+            shedding: shards.shedding.clone(),
             boarding: Mutex::default(),
             boarded: Notify::new(),
             latest: ArcSwap::from_pointee(Wave { number: 0, requests: 0, survey, started: Instant::now() }),
@@ -126,10 +126,14 @@ impl Waves {
             let survey = Survey::take(&shards, &mut rotation, begin(number));
             let latest = Duration::from_micros(self.own_wait.swap(0, Relaxed));
             own_wait = (own_wait * 7 + latest.min(LONGEST_OWN_WAIT)) / 8;
-            let queue_wait = survey.queue_wait().max(own_wait * TURNS_PER_SEARCH);
-            self.shedding.set_queue_wait(queue_wait, idle);
+            let waits = Waits {
+                shards: survey.queue_wait(),
+                least: survey.least_wait(),
+                gateway: own_wait * TURNS_PER_SEARCH,
+            };
+            self.shedding.set_waits(waits, idle);
 
-            let pace = pace(survey.partitions(), queue_wait);
+            let pace = pace(survey.partitions(), waits.longest());
             let wave = Arc::new(Wave { number, requests: requests.len(), survey, started });
             self.latest.store(wave.clone());
             let convoys = seat(requests, &wave, &shards, pace);

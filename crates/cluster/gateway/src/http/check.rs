@@ -10,6 +10,7 @@ use axum::{
 use tidemark_api as api;
 
 use super::service::{Answer, Service, Shared, to_json};
+use crate::caller::Caller;
 
 pub fn routes() -> Router<Arc<Service>> {
     Router::new().route("/v1/check", post(check))
@@ -21,6 +22,6 @@ pub fn routes() -> Router<Arc<Service>> {
     responses((status = 200, description = "The findings", body = api::CheckResponse))
 )]
 async fn check(State(service): Shared, request: Request) -> Answer {
-    let (_, draft, _room) = service.query(request).await?;
-    service.answer(to_json(&service.gateway.check(draft).await?))
+    let (key, draft, _room) = service.query(request).await?;
+    service.answer(to_json(&service.gateway.check(&Caller::of(key), draft).await?))
 }

@@ -30,7 +30,7 @@ use super::{
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
     sessions,
 };
-use crate::{error::not_found, gateway::Gateway, keys::Role, routes::reading::Caller};
+use crate::{caller::Caller, error::not_found, gateway::Gateway, keys::Role};
 
 /// A read of more ids is a bulk read.
 const FEW_IDS: usize = 2;
@@ -140,12 +140,13 @@ async fn metrics(State(service): Shared, request: Request) -> Answer {
 )]
 async fn search(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Search).await?;
-    let (admitted, _room) = (service.gateway.admit()?, service.room_to_wait(&body)?);
+    let caller = Caller::of(key.clone());
+    let (admitted, _room) = (service.gateway.admit(&caller)?, service.room_to_wait(&body)?);
     let search: api::SearchRequest = service.parse(body.clone()).await?;
     let for_receipt = search.receipt.then_some(body);
     let sent = if let Some(body) = for_receipt { Some(service.parse(body).await?) } else { None };
     let timed = service.slow_searches.time(&key, &search);
-    let answer = service.gateway.search_as_sent(admitted, search, sent).await;
+    let answer = service.gateway.search_as_sent(&caller, admitted, search, sent).await;
     timed.end(answer.as_ref().err().map(|error| error.code));
     service.answer(to_json(&answer?))
 }
@@ -156,8 +157,8 @@ async fn search(State(service): Shared, request: Request) -> Answer {
     responses((status = 200, description = "The answer", body = api::OpenedReceipt))
 )]
 async fn open_receipt(State(service): Shared, request: Request) -> Answer {
-    let (_, receipt, _room) = service.query(request).await?;
-    service.answer(to_json(&service.gateway.open_receipt(receipt).await?))
+    let (key, receipt, _room) = service.query(request).await?;
+    service.answer(to_json(&service.gateway.open_receipt(&Caller::of(key), receipt).await?))
 }
 
 /// Returns an eligible document's text and fields.
@@ -171,8 +172,8 @@ async fn document(
     Query(query): Query<api::DocumentQuery>,
     request: Request,
 ) -> Answer {
-    service.allow(&request, &[Role::Search])?;
-    service.answer(to_json(&service.gateway.document(&id, query).await?))
+    let key = service.allow(&request, &[Role::Search])?;
+    service.answer(to_json(&service.gateway.document(&Caller::of(key), &id, query).await?))
 }
 
 /// Saves a batch of puts and deletes in one commit.
@@ -195,13 +196,13 @@ async fn write(State(service): Shared, Path(index): Path<String>, request: Reque
 async fn read(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
     let (key, read, _room) = service.query(request).await?;
-    service.answer(service.read_json(Caller::of(&key), index, read).await?)
+    service.answer(service.read_json(&Caller::of(key), index, read).await?)
 }
 
 impl Service {
     async fn read_json(
         &self,
-        caller: Caller,
+        caller: &Caller,
         index: Index,
         read: api::ReadRequest,
     ) -> Result<Vec<u8>, ApiError> {
@@ -226,7 +227,7 @@ impl Service {
 )]
 async fn list(State(service): Shared, request: Request) -> Answer {
     let (key, list, _room) = service.query(request).await?;
-    service.answer(to_json(&service.gateway.list(Caller::of(&key), list).await?))
+    service.answer(to_json(&service.gateway.list(&Caller::of(key), list).await?))
 }
 
 /// Lists the documents that another index holds and this one has not received, oldest first.
@@ -242,7 +243,7 @@ async fn missing(
 ) -> Answer {
     let index = index_named(&index)?;
     let key = service.allow(&request, &[Role::Search, Role::Write(index)])?;
-    service.answer(to_json(&service.gateway.missing(Caller::of(&key), index, query).await?))
+    service.answer(to_json(&service.gateway.missing(&Caller::of(key), index, query).await?))
 }
 
 /// Stops the documents that an index has lacked since some time or earlier from counting as staleness.

@@ -10,14 +10,15 @@ use tidemark_core::{
 };
 use tidemark_wire::shard::{Content, Fetched, Held, Missing, Prepare};
 
-use super::reading::{Caller, Reading};
+use super::reading::Reading;
 use crate::{
+    caller::Caller,
     error::{check_at_most, not_found},
     gateway::Gateway,
     ranking::Cursors,
     services::Services,
     staleness::Judged,
-    view::{READ_TIMEOUT, Views, Wanted, session_after, stored_fields},
+    view::{READ_TIMEOUT, Reader, Wanted, session_after, stored_fields},
 };
 
 const MISSING_PAGE: usize = 1000;
@@ -25,7 +26,7 @@ const MISSING_PAGE: usize = 1000;
 impl Gateway {
     pub async fn read(
         &self,
-        caller: Caller,
+        caller: &Caller,
         index: Index,
         request: ReadRequest,
     ) -> Result<ReadResponse, ApiError> {
@@ -36,19 +37,23 @@ impl Gateway {
     /// For a caller with more work to do on the answer, which ends with [`Self::check_fresh`].
     pub(crate) async fn read_to_encode(
         &self,
-        caller: Caller,
+        caller: &Caller,
         index: Index,
         request: ReadRequest,
     ) -> Result<(ReadResponse, Option<Judged>), ApiError> {
         let (views, mut judged) = (&self.services()?.views, None);
         let kept = &mut judged;
-        let response = views.numbered((index, request), |(index, request)| async move {
-            let (response, judged) = read(views, caller, index, request).await?;
-            *kept = judged;
-            Ok((index, response))
+        let response = self.reading(caller, Reading::Index, |reader| {
+            views.numbered((index, request), move |(index, request)| async move {
+                let (response, judged) = read(reader, index, request).await?;
+                *kept = judged;
+                Ok((index, response))
+            })
         });
-        let (_, mut response) = self.reading(Reading::Index(caller), response).await?;
-        caller.hide_seals(&mut response);
+        let (_, mut response) = response.await?;
+        if caller.is_analyst() {
+            hide_seals(&mut response);
+        }
         Ok((response, judged))
     }
 
@@ -59,26 +64,42 @@ impl Gateway {
         numbering.outward(checked)
     }
 
-    pub async fn document(&self, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
+    pub async fn document(
+        &self,
+        caller: &Caller,
+        id: &str,
+        query: DocumentQuery,
+    ) -> Result<DocumentResponse, ApiError> {
         let views = &self.services()?.views;
-        self.reading(Reading::Filings, views.numbered(query, |query| document(views, id, query))).await
+        let document = |reader| views.numbered(query, move |query| document(reader, id, query));
+        self.reading(caller, Reading::Filings, document).await
     }
 
     /// Each page is of the newest readable commits, so a long listing never expires.
     pub async fn missing(
         &self,
-        caller: Caller,
+        caller: &Caller,
         index: Index,
         query: MissingQuery,
     ) -> Result<MissingResponse, ApiError> {
         let Services { cluster, views, .. } = self.services()?;
-        let page = views.numbered(query, |query| missing(views, *cluster, index, query));
-        self.reading(Reading::Index(caller), page).await
+        let page = |reader| views.numbered(query, move |query| missing(reader, *cluster, index, query));
+        self.reading(caller, Reading::Index, page).await
+    }
+}
+
+/// That a filing was sealed or redacted may itself be secret. So to an analyst, a sealed id reads like an unknown one.
+fn hide_seals(response: &mut ReadResponse) {
+    for document in &mut response.documents {
+        let is_shown = document.text.is_some() || document.vector.is_some() || document.tokens.is_some();
+        document.revision = document.revision.filter(|_| is_shown);
+        document.deleted_revision = None;
+        document.veiled = false;
     }
 }
 
 async fn missing(
-    views: &Views,
+    reader: Reader<'_>,
     cluster: u128,
     index: Index,
     query: MissingQuery,
@@ -86,7 +107,7 @@ async fn missing(
     let cursors = Cursors::new(cluster, &("missing", index));
     let after = query.cursor.map(|cursor| cursors.read::<(Timestamp, DocKey)>(&cursor)).transpose()?;
     let wanted = Wanted { session: query.session.unwrap_or_default().0, ..Wanted::within(READ_TIMEOUT) };
-    let pages = views.pinned(&wanted, |pin| async move {
+    let pages = reader.pinned(&wanted, |pin| async move {
         let (view, waiver) = (pin.view().await?, pin.gaps_wanted().waivers[index]);
         let call = Missing { view, index, waiver, after, limit: MISSING_PAGE as u32 + 1 };
         Ok((pin.ask_all(&call).await?, waiver.map(|waiver| waiver.through)))
@@ -106,8 +127,7 @@ async fn missing(
 }
 
 async fn read(
-    views: &Views,
-    caller: Caller,
+    reader: Reader<'_>,
     index: Index,
     request: ReadRequest,
 ) -> Result<(ReadResponse, Option<Judged>), ApiError> {
@@ -121,17 +141,17 @@ async fn read(
     (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
     // The keyword index has the releases of withheld vectors. A read that names its commit must see every confirmed one.
     let released = async || match request.at {
-        Some(_) if index != Index::Keyword => Ok(views.acknowledged().await?.keyword.max(session.keyword)),
+        Some(_) if index != Index::Keyword => Ok(reader.acknowledged().await?.keyword.max(session.keyword)),
         _ => Ok::<_, ApiError>(session.keyword),
     };
-    if caller == Caller::Analyst {
+    if reader.caller.is_analyst() {
         // Waiting only after meeting a withheld filing would show that there is one.
         wanted.session.keyword = released().await?;
     }
     let keys: &Vec<_> = &request.ids.iter().map(|id| DocKey::of(id)).collect();
 
     let read_as = |wanted: Wanted| async move {
-        views
+        reader
             .pinned(&wanted, |pin| async move {
                 let view = pin.view().await?;
                 let held = pin.read(index, Some(view.seals), keys).await?;
@@ -153,7 +173,7 @@ async fn read(
             .await
     };
     let (mut stamp, mut judged, mut held) = read_as(wanted).await?;
-    if caller == Caller::Operator && held.iter().any(|it| it.is_withheld) {
+    if !reader.caller.is_analyst() && held.iter().any(|it| it.is_withheld) {
         let released = released().await?;
         if std::mem::replace(&mut wanted.session.keyword, released) < released {
             (stamp, judged, held) = read_as(wanted).await?;
@@ -169,10 +189,10 @@ async fn read(
     Ok((response, judged))
 }
 
-async fn document(views: &Views, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
+async fn document(reader: Reader<'_>, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
     check_at_most("the id", id.len(), MAX_ID_BYTES, "bytes")?;
     let wanted = Wanted { session: query.session.unwrap_or_default().0, ..Wanted::within(READ_TIMEOUT) };
-    views
+    reader
         .pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
             let (evidence, document) =
@@ -182,7 +202,7 @@ async fn document(views: &Views, id: &str, query: DocumentQuery) -> Result<Docum
                 not_found("no document with this id is available; one shows once all three indexes hold it")
             })?;
             let stages = pin.stages(&evidence, &[]).await?;
-            views.note_answered(view.at);
+            reader.note_answered(view.at);
             Ok(DocumentResponse {
                 id,
                 text,

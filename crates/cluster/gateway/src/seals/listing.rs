@@ -14,12 +14,13 @@ use tokio::time::Instant;
 
 use super::soon;
 use crate::{
+    caller::Caller,
     error::from_log,
     gateway::Gateway,
     ranking::{Cursors, checked_filter},
-    routes::reading::{Caller, Reading},
+    routes::reading::Reading,
     services::Services,
-    view::{READ_TIMEOUT, Wanted},
+    view::{Pin, READ_TIMEOUT, Reader, Wanted},
 };
 
 /// Each partition may send this many ids, of up to 512 bytes.
@@ -35,6 +36,8 @@ pub struct Listing<'a> {
     pub doubted: Doubted,
     /// No page is read before this keyword commit.
     pub least: Commit,
+    /// None, for a sweep.
+    pub reader: Option<Reader<'a>>,
 }
 
 pub struct Page {
@@ -48,11 +51,11 @@ pub fn described(Listed { id, revision, replaced, .. }: Listed) -> ListedDocumen
 }
 
 impl Gateway {
-    pub async fn list(&self, caller: Caller, request: ListRequest) -> Result<ListResponse, ApiError> {
-        self.reading(Reading::Index(caller), self.list_page(caller, request)).await
+    pub async fn list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, ApiError> {
+        self.reading(caller, Reading::Index, |reader| self.list_page(reader, request)).await
     }
 
-    async fn list_page(&self, caller: Caller, request: ListRequest) -> Result<ListResponse, ApiError> {
+    async fn list_page(&self, reader: Reader<'_>, request: ListRequest) -> Result<ListResponse, ApiError> {
         let services = self.services()?;
         let ListRequest { filter, past_revisions, in_doubt, cursor } = request;
         services.check_unless_a_rules(&filter.0).await?;
@@ -65,18 +68,20 @@ impl Gateway {
         };
         // A seal's dry run must find a filing that an admin may yet release.
         let doubted =
-            if past_revisions && caller == Caller::Operator { Doubted::Listed } else { Doubted::Hidden };
-        let Page { found, last } =
-            match services.list(Listing { filter, past_revisions, in_doubt, doubted, least }, after).await {
-                // The cursor keeps the commit to wait for. A retry without one would wait for a later commit each time.
-                Err(_) if is_first && services.lags_behind(least) => {
-                    return Ok(ListResponse {
-                        documents: Vec::new(),
-                        cursor: Some(cursors.write(&(least, after))),
-                    });
-                }
-                page => page?,
-            };
+            if past_revisions && !reader.caller.is_analyst() { Doubted::Listed } else { Doubted::Hidden };
+        let Page { found, last } = match services
+            .list(Listing { filter, past_revisions, in_doubt, doubted, least, reader: Some(reader) }, after)
+            .await
+        {
+            // The cursor keeps the commit to wait for. A retry without one would wait for a later commit each time.
+            Err(_) if is_first && services.lags_behind(least) => {
+                return Ok(ListResponse {
+                    documents: Vec::new(),
+                    cursor: Some(cursors.write(&(least, after))),
+                });
+            }
+            page => page?,
+        };
         if past_revisions && last.is_none() {
             services.log.place_fence(soon()).await.map_err(from_log)?;
         }
@@ -124,10 +129,10 @@ impl Services {
         listing: Listing<'_>,
         after: Option<DocKey>,
     ) -> Result<Page, ApiError> {
-        let Listing { filter, past_revisions, in_doubt, doubted, least } = listing;
+        let Listing { filter, past_revisions, in_doubt, doubted, least, reader } = listing;
         let mut wanted = Wanted::within(timeout);
         wanted.session.keyword = least;
-        let pages = self.views.pinned(&wanted, |pin| async move {
+        let attempt = async |pin: Pin<'_>| {
             let view = pin.view().await?;
             let call = List {
                 view,
@@ -139,8 +144,12 @@ impl Services {
                 limit: PAGE as u32 + 1,
             };
             pin.ask_all(&call).await
-        });
-        let mut found = Vec::from_iter(pages.await?.into_iter().flatten());
+        };
+        let pages = match reader {
+            Some(reader) => reader.pinned(&wanted, &attempt).await,
+            None => self.views.pinned(&wanted, &attempt).await,
+        };
+        let mut found = Vec::from_iter(pages?.into_iter().flatten());
         found.sort_unstable_by_key(|listed| listed.key);
         let last = (found.len() > PAGE).then(|| found[PAGE - 1].key);
         found.truncate(PAGE);

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, Commits, DocKey, Level, Partitioning, SlotRange, View};
+use tidemark_core::{Commit, Commits, DocKey, Level, Partitioning, SlotRange, Stake, View};
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
@@ -21,6 +21,7 @@ use super::{
     wanted::Wanted,
 };
 use crate::{
+    caller::Caller,
     error::{from_shard, lost_view, unavailable},
     fanout::{Errand, Seat},
 };
@@ -45,6 +46,8 @@ pub struct Pin<'a> {
     pub(super) barriers: &'a Barriers,
     early_holds: &'a EarlyHolds,
     pub content: &'a ContentRoom,
+    /// None, for the cluster's own work.
+    caller: Option<&'a Caller>,
     pub wanted: &'a Wanted,
     pub at: Commits,
     /// The level that the attempt follows, here and on the shards.
@@ -61,6 +64,7 @@ impl<'a> Pin<'a> {
         barriers: &'a Barriers,
         early_holds: &'a EarlyHolds,
         content: &'a ContentRoom,
+        caller: Option<&'a Caller>,
         wanted: &'a Wanted,
         at: Commits,
         seat: Seat,
@@ -69,6 +73,7 @@ impl<'a> Pin<'a> {
             barriers,
             early_holds,
             content,
+            caller,
             wanted,
             at,
             rules: wanted.rules.unwrap_or_else(|| barriers.rules()),
@@ -188,7 +193,8 @@ impl<'a> Pin<'a> {
         let fence =
             self.passed.get().map_or(Commit::ZERO, |seen| seen.terms.fence.needed_for(self.at.keyword));
         let history = newest.map(|stamp| (stamp.commit, stamp.hash));
-        shard::encode(self.rules, &Guarded { history, fence, rules: Some(self.rules), call })
+        let stake = self.caller.map_or(Stake::CLUSTER, Caller::stake);
+        shard::encode(self.rules, &Guarded { history, fence, rules: Some(self.rules), stake, call })
     }
 
     /// Hands the calls to the convoy, and waits for all their replies.

@@ -20,6 +20,7 @@ use super::{
     wanted::{READ_TIMEOUT, Wanted},
 };
 use crate::{
+    caller::Caller,
     error::{overloaded, unapplied, unavailable},
     fanout::{Shards, Waves},
     metrics::Metrics,
@@ -86,9 +87,19 @@ impl Views {
         })
     }
 
-    /// Makes attempts until one gives an answer or a final error, or the deadline is near.
-    pub async fn pinned<'a, T, F>(
+    /// Makes attempts until one gives an answer or a final error, or the deadline is near. This is for the cluster's own
+    /// work: a caller's reads are pinned by its [`Reader`](super::Reader).
+    pub fn pinned<'a, T, F: Future<Output = Result<T, Failure>>>(
         &'a self,
+        wanted: &'a Wanted,
+        attempt: impl Fn(Pin<'a>) -> F,
+    ) -> impl Future<Output = Result<T, ApiError>> {
+        self.pinned_for(None, wanted, attempt)
+    }
+
+    pub(super) async fn pinned_for<'a, T, F>(
+        &'a self,
+        caller: Option<&'a Caller>,
         wanted: &'a Wanted,
         attempt: impl Fn(Pin<'a>) -> F,
     ) -> Result<T, ApiError>
@@ -100,7 +111,7 @@ impl Views {
             self.open_requests.try_acquire().map_err(|_| overloaded("too many requests are waiting"))?;
         let mut pause = FIRST_PAUSE;
         loop {
-            let pin = self.pin(wanted).await?;
+            let pin = self.pin(caller, wanted).await?;
             let outcome = pin.rules.apply_to(attempt(pin)).await;
             let has_time = || Instant::now() + 2 * pause < wanted.deadline;
             match outcome {
@@ -122,7 +133,7 @@ impl Views {
         }
     }
 
-    async fn pin<'a>(&'a self, wanted: &'a Wanted) -> Result<Pin<'a>, ApiError> {
+    async fn pin<'a>(&'a self, caller: Option<&'a Caller>, wanted: &'a Wanted) -> Result<Pin<'a>, ApiError> {
         loop {
             self.barriers.check_history()?;
             wanted.check_rules(self.barriers.rules())?;
@@ -138,7 +149,15 @@ impl Views {
             let Some((index, commit)) =
                 at.iter().find(|(index, at)| at.0 > watermark[*index].0 + COMMITS_AHEAD)
             else {
-                return Ok(Pin::new(&self.barriers, &self.early_holds, &self.content, wanted, at, seat));
+                return Ok(Pin::new(
+                    &self.barriers,
+                    &self.early_holds,
+                    &self.content,
+                    caller,
+                    wanted,
+                    at,
+                    seat,
+                ));
             };
             drop(seat);
             self.barriers.pass(wave, wanted.deadline).await?.check_exists(at, wanted.session)?;

@@ -3,11 +3,11 @@
 //! Each call waits for the commits that it names, and then for a thread. The answers go back together if they are all
 //! ready within the batch's patience. So most batches cost one reply, and a slow call holds up no other for long.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidemark_core::{Level, View};
+use tidemark_core::{Level, Stake, View};
 use tidemark_env::{Batch, Kind, Lane, Unserved};
 use tidemark_rpc::{PartSender, Router};
 use tidemark_store::Store;
@@ -72,6 +72,7 @@ pub(super) fn load(shard: &Shard, replica: &Replica, arrived: Instant) -> Load {
         applied: replica.state().applied,
         level: replica.store.level(),
         queue_wait: searches.wait,
+        least_wait: searches.least_wait,
         wait_per_search: searches.wait_per_job,
         held: arrived.elapsed(),
     }
@@ -94,7 +95,7 @@ async fn answer<C: ShardCall>(
         (place, checked(replica, &call, needs, deadline - REPLY_MARGIN).await)
     });
     let mut checks = FuturesUnordered::from_iter(checks).ready_chunks(behind.max(1));
-    let (jobs, mut answers) = (Batch::default(), Vec::new());
+    let (jobs, mut answers, mut stakes) = (Batch::default(), Vec::new(), BTreeSet::new());
     let (patience, mut last_slice) = (batch.patience.clamp(LEAST_PATIENCE, SLICE_EVERY), arrived);
     let mut next_look = pin!(sleep_until(arrived + patience));
     loop {
@@ -103,8 +104,9 @@ async fn answer<C: ShardCall>(
             Some(checked) = checks.next() => {
                 behind -= checked.len();
                 let accepted = checked.into_iter().filter_map(|(place, call)| {
-                    let call = call.map_err(|refusal| answers.push((place, Err(refusal)))).ok()?;
-                    Some((place, job(&shard, replica, call, run)))
+                    let (stake, call) = call.map_err(|refusal| answers.push((place, Err(refusal)))).ok()?;
+                    stakes.insert(stake);
+                    Some((place, stake, job(&shard, replica, call, run)))
                 });
                 shard.env.schedule_all(&jobs, kind, deadline, Vec::from_iter(accepted));
                 continue;
@@ -114,7 +116,12 @@ async fn answer<C: ShardCall>(
         }
         answers.extend(jobs.take().into_iter().map(|(place, reply)| (place, reply.unwrap_or_else(refusal))));
         unanswered -= answers.len();
-        let slice = |answers| Slice { load: load(&shard, replica, arrived), is_behind: behind > 0, answers };
+        let slice = |answers| {
+            let load = load(&shard, replica, arrived);
+            let queueing = stakes.iter().filter(|_| !load.queue_wait.is_zero());
+            let waits = queueing.map(|&stake| (stake, shard.env.wait_of(stake))).collect();
+            Slice { load, is_behind: behind > 0, waits, answers }
+        };
         while let Some(end) = full_slice(&answers) {
             slices.send(slice(answers.drain(..end).collect()));
         }
@@ -146,8 +153,8 @@ async fn checked<C: ShardCall>(
     call: &[u8],
     needs: Needs<C>,
     deadline: Instant,
-) -> Result<(C, Level), Refusal> {
-    let Guarded::<C> { history, fence, rules, call } = shard::decode(call)
+) -> Result<(Stake, (C, Level)), Refusal> {
+    let Guarded::<C> { history, fence, rules, stake, call } = shard::decode(call)
         .ok_or_else(|| Refusal::Invalid(format!("a request for method {} is malformed", C::METHOD)))?;
     let rules = rules.unwrap_or(replica.store.level());
     if rules > Level::LAST || !rules.has_words_of(replica.store.level()) {
@@ -158,7 +165,7 @@ async fn checked<C: ShardCall>(
     replica.reach(needs.at, needs.seals.merge(history.map(|(commit, _)| *commit)), deadline).await?;
     match history.iter().find(|&(index, &(commit, hash))| replica.contradicts(index, commit, hash)) {
         Some((index, &(commit, _))) => Err(Refusal::Diverged { index, commit }),
-        None => Ok((call, rules)),
+        None => Ok((stake, (call, rules))),
     }
 }
 

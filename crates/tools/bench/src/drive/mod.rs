@@ -1,6 +1,7 @@
 //! Sends one machine's share of a run's traffic.
 
 pub mod fleet;
+mod flood;
 pub mod load;
 mod monitor;
 mod paging;
@@ -51,6 +52,7 @@ impl Driver {
 
 pub async fn drive(
     connection: &ClientOptions,
+    flooder: Option<Client>,
     source: &Source,
     ledger: &Ledger,
     plan: Plan,
@@ -88,7 +90,7 @@ pub async fn drive(
         fleet(Index::Keyword),
         fleet(Index::Dense),
         fleet(Index::Token),
-        searches::run(driver.clone()),
+        searches::run(driver.clone(), flooder),
         async { if part.is_first() { monitor::watch(&driver, connection).await } else { Ok(Vec::new()) } },
     )?;
     let batches = PerIndex { keyword, dense, token };

@@ -8,11 +8,11 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand_distr::Exp1;
 use tidemark_api::{ApiError, ErrorCode, SearchRequest, SearchResponse, Session};
-use tidemark_client::Error;
+use tidemark_client::{Client, Error};
 use tidemark_workload::{Block, Query, Version};
 use tokio::{runtime::Handle, sync::Semaphore};
 
-use super::{Driver, paging};
+use super::{Driver, flood, paging};
 use crate::{
     plan::{STALENESS_LIMIT_MS, Seconds},
     record::{Observation, Sample, Searches, Window},
@@ -26,10 +26,10 @@ const DOOMED_SHARE_WITH_LIMIT: f64 = 0.7;
 const AIMED_SHARE: f64 = 1.0 / 3.0;
 const AIMED_SHARE_OF_MASS_SEAL: f64 = 2.0 / 3.0;
 /// The searches in flight are at most this long's arrivals. One that finds no place is a miss.
-const IN_FLIGHT_SECONDS: Seconds = 0.5;
-const MIN_PLACES: u32 = 256;
+pub(super) const IN_FLIGHT_SECONDS: Seconds = 0.5;
+pub(super) const MIN_PLACES: u32 = 256;
 /// A generator that is further behind counts misses instead of sending, so that it still ends on time.
-const MAX_LATENESS: Seconds = 1.0;
+pub(super) const MAX_LATENESS: Seconds = 1.0;
 /// Over all parts.
 const OBSERVATIONS_PER_SECOND: f64 = 100.0;
 /// A fresh document is this old: long enough to be searchable.
@@ -41,7 +41,7 @@ pub(super) struct Analysts {
     sessions: Vec<Mutex<Session>>,
 }
 
-pub(super) async fn run(driver: Arc<Driver>) -> Result<Searches> {
+pub(super) async fn run(driver: Arc<Driver>, flooder: Option<Client>) -> Result<Searches> {
     let top_rate = driver.plan.top_search_rate() / driver.part.count;
     let place_count = ((f64::from(top_rate) * IN_FLIGHT_SECONDS) as u32).max(MIN_PLACES);
     let windows = driver.plan.windows().map(|_| Window::default()).collect();
@@ -57,7 +57,12 @@ pub(super) async fn run(driver: Arc<Driver>) -> Result<Searches> {
         pacer.pace(&pacer_places, &runtime);
         finished.send(()).ok();
     });
-    let (arrivals, (), ()) = tokio::join!(arrivals, paging::run(&analysts), analysts.sample_stages());
+    let (arrivals, (), (), ()) = tokio::join!(
+        arrivals,
+        flood::run(&analysts, flooder),
+        paging::run(&analysts),
+        analysts.sample_stages()
+    );
     arrivals.context("the search load stopped")?;
     let _all_answered = places.acquire_many(place_count).await?;
     Ok(std::mem::take(&mut *analysts.seen.lock()))

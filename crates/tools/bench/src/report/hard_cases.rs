@@ -1,4 +1,4 @@
-//! What a fresh load, an overload and a loss each demand of the searches.
+//! What a fresh load, an overload, a flood and a loss each demand of the searches.
 
 use crate::{
     options::Traffic,
@@ -32,9 +32,18 @@ pub fn conditions(traffic: &Traffic, seconds: &[Tally]) -> Vec<(&'static str, bo
             ("from 30 s after the overload, p99 is under 200 ms in every 10 s", every_window_is_quick(after)),
         ]);
     }
-    if !traffic.loss.is_empty() || !traffic.zone.is_empty() {
-        let minute = take(since_upset, LOSS_JUDGED_SECONDS);
-        let Tally { searches, missed, .. } = minute.iter().sum();
+    if traffic.flood.is_some() {
+        let Tally { searches, missed, .. } = since_upset.iter().sum();
+        conditions.extend([
+            (
+                "in the flood, the usual key's p99 is under 200 ms in every 10 s",
+                every_window_is_quick(since_upset),
+            ),
+            ("in the flood, the usual key misses under 0.1%", 1000 * missed < searches),
+        ]);
+    }
+    if traffic.has_loss() {
+        let Tally { searches, missed, .. } = upset_minute(traffic, seconds);
         conditions.extend([
             (
                 "from 5 s after the loss, p99 is under 200 ms in every 10 s",
@@ -44,6 +53,10 @@ pub fn conditions(traffic: &Traffic, seconds: &[Tally]) -> Vec<(&'static str, bo
         ]);
     }
     conditions
+}
+
+pub fn upset_minute(traffic: &Traffic, seconds: &[Tally]) -> Tally {
+    take(skip(seconds, traffic.calm as usize), LOSS_JUDGED_SECONDS).iter().sum()
 }
 
 fn skip(seconds: &[Tally], count: usize) -> &[Tally] {
@@ -93,6 +106,13 @@ mod tests {
         assert_eq!(verdicts(options, 30..120, 2200), [true, true]);
         assert_eq!(verdicts(options, 80..90, 2201), [false, true]);
         assert_eq!(verdicts(options, 30..121, 2200), [true, false]);
+    }
+
+    #[test]
+    fn a_flood_may_cost_the_usual_key_no_slow_window_and_few_searches() {
+        assert_eq!(verdicts("--flood 1000", 30..31, 300), [true, true]);
+        assert_eq!(verdicts("--flood 1000", 30..31, 301), [false, true]);
+        assert_eq!(verdicts("--flood 1000", 30..200, 3), [true, false]);
     }
 
     #[test]

@@ -42,6 +42,9 @@ pub struct Report {
     peak_paged_commits: usize,
     generator_lateness: Summary,
     misses: Findings,
+    flood: Option<FloodRates>,
+    /// The searches of the minute that begins as the calm ends.
+    upset_minute: Tally,
     short_lists: u64,
     answers_with_left_out: u64,
     writes: PerIndex<Writes>,
@@ -50,6 +53,24 @@ pub struct Report {
     pub verification: Verification,
     conditions: Vec<Condition>,
     counts: bool,
+}
+
+/// Searches a second of the key that floods.
+#[derive(Serialize)]
+struct FloodRates {
+    planned: f64,
+    sent: f64,
+    answered: f64,
+}
+
+impl FloodRates {
+    fn new(run: &Run) -> Option<Self> {
+        let (planned, during) = run.plan.flood()?;
+        let rate = |count: fn(&Searches) -> u64| {
+            run.searches.iter().map(count).sum::<u64>() as f64 / (during.end - during.start)
+        };
+        Some(Self { planned, sent: rate(|part| part.flood.sent), answered: rate(|part| part.flood.answered) })
+    }
 }
 
 /// The figures of some whole windows.
@@ -119,7 +140,8 @@ impl Report {
         let overall = Period::new(run, plan.measured());
         let pages = merged(|part| &part.pages);
         let of_kind = |kind| parts().filter_map(|part| part.kinds.get(kind)).sum::<Latency>().summary();
-        let page_rate = (pages.count - pages.misses) as f64 / (plan.measured().end - plan.measured().start);
+        let other_answers = pages.count - pages.misses + parts().map(|part| part.flood.answered).sum::<u64>();
+        let other_rate = other_answers as f64 / (plan.measured().end - plan.measured().start);
         let seconds = run.seconds();
         let mut report = Self {
             version: REPORT_VERSION,
@@ -132,11 +154,13 @@ impl Report {
             peak_paged_commits: parts().map(|part| part.peak_paged_commits).max().unwrap_or(0),
             generator_lateness: merged(|part| &part.lateness),
             misses,
+            flood: FloodRates::new(run),
+            upset_minute: hard_cases::upset_minute(&plan.traffic, &seconds),
             short_lists: parts().map(|part| part.short_lists).sum(),
             answers_with_left_out: parts().map(|part| part.with_left_out).sum(),
             writes: PerIndex::from_fn(|index| Writes::new(run, index)),
             disturbance: Disturbance::new(run),
-            costs: Costs::new(run, overall.answered_rate + page_rate),
+            costs: Costs::new(run, overall.answered_rate + other_rate),
             overall,
             verification: verify(corpus, run),
             conditions: Vec::new(),

@@ -7,8 +7,12 @@ use std::{
 
 use tidemark_core::PerIndex;
 
-use super::{Period, Report, costs::Size};
-use crate::{latency::Summary, record::Findings, verify::Share};
+use super::{FloodRates, Period, Report, costs::Size};
+use crate::{
+    latency::Summary,
+    record::{Findings, Tally},
+    verify::Share,
+};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -80,6 +84,14 @@ impl Report {
             writeln!(f, "    {} of {kind}: {}", summary.count, spread(summary))?;
         }
         writeln!(f, "  {} missed, {too_stale} refused as their staleness limit required", searches.misses)?;
+        if self.plan.traffic.has_loss() {
+            let Tally { searches, missed, .. } = self.upset_minute;
+            let percent = 100.0 * missed as f64 / searches.max(1) as f64;
+            writeln!(f, "  {missed} of {searches} missed in the minute of the loss ({percent:.2}%)")?;
+        }
+        if let Some(FloodRates { sent, answered, .. }) = self.flood {
+            writeln!(f, "  the flood sent {sent:.0} a second, of which {answered:.0} were answered")?;
+        }
         if let Some(longest) = self.slow_spells.iter().max_by_key(|spell| spell.len()) {
             let (all, start) =
                 (self.slow_spells.iter().map(|spell| spell.len()).sum::<usize>(), longest.start);

@@ -64,6 +64,12 @@ pub fn conditions(report: &Report, seconds: &[Tally]) -> Vec<Condition> {
         .all(|share| share.of > 0);
     let is_good = |share: &Share| share.value().is_none_or(|value| value >= LEAST_QUALITY);
     let mut conditions = hard_cases::conditions(&report.plan.traffic, seconds);
+    conditions.extend(
+        report
+            .flood
+            .iter()
+            .map(|flood| ("the generator sent 90% of the flood", flood.sent >= 0.9 * flood.planned)),
+    );
     if report.plan.overload().is_none() {
         conditions.push(("search p99 is under 200 ms", report.overall.searches.p99_under(SEARCH_GOAL_MS)));
     }

@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{self, Write},
+    num::NonZeroU16,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
@@ -26,6 +27,9 @@ pub enum Command {
         /// search, write:keyword, write:dense, write:token or admin; several are joined by commas
         #[arg(long = "role", value_name = "ROLE", required = true, value_delimiter = ',')]
         roles: Vec<keys::Role>,
+        /// Its weight under overload: a key with a share of 3 then has three times the search time of one with 1
+        #[arg(long, value_name = "N", default_value = "1")]
+        share: NonZeroU16,
     },
     /// Remove an API key from that file. Gateways refuse it within seconds
     Revoke {
@@ -42,8 +46,9 @@ pub fn run(command: Command) -> Result<()> {
             write_secret(&file, &pem).with_context(|| format!("cannot make {}", file.display()))?;
             print(format_args!("Wrote {}. Copy it to every node, and keep it secret.", file.display()))
         }
-        Command::Api { file, name, roles } => {
-            let printed = writeln!(io::stdout(), "{}", keys::create(&file, &name, &roles)?);
+        Command::Api { file, name, roles, share } => {
+            let key = keys::Key::new(&name, &roles).with_share(share);
+            let printed = writeln!(io::stdout(), "{}", keys::add(&file, key)?);
             if printed.is_err() {
                 keys::revoke(&file, &name)?;
             }

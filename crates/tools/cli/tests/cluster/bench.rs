@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde_json::Value;
+use tidemark_client::{Client, ClientOptions};
 use tidemark_core::{PerIndex, Timestamp, TokenBits};
 use tidemark_wire::map::Settings;
 use tokio::{
@@ -169,4 +170,35 @@ async fn no_writer_starts_before_the_ledger_has_the_run() {
         indexes.map(|index| (index.documents, index.source_time)),
         PerIndex::from_fn(|_| (2001, None))
     );
+}
+
+#[tokio::test]
+async fn a_flood_comes_from_another_key_and_is_counted_apart() {
+    let mut bench = Bench::start().await;
+    let file = bench.folder.path().join("keys.json").display().to_string();
+    let add = async |name, role, share| {
+        let secret = tidemark(&["key", "api", &file, "--name", name, "--role", role, "--share", share]).await;
+        secret.map(|secret| secret.trim().to_owned())
+    };
+    assert!(add("none", "search", "0").await.unwrap_err().contains("--share"));
+    let (usual, flood) =
+        (add("usual", "admin", "3").await.unwrap(), add("job", "search", "1").await.unwrap());
+    assert_eq!(std::fs::read_to_string(&file).unwrap().matches("share").count(), 1);
+    let gateway = bench.cluster.node("gateway-2");
+    gateway.kill().await;
+    gateway.arguments.push(format!("--api-keys={file}"));
+    gateway.start().unwrap();
+    let url = gateway.url().unwrap();
+    Client::new(&ClientOptions::new([&url])).unwrap().wait_until_ready(PATIENCE).await.unwrap();
+
+    let run = format!(
+        "run --url {url} --key {usual} {TRAFFIC} --documents 2000 --seconds {SECONDS} --calm 5 --flood 20"
+    );
+    assert!(bench.run(&format!("{run} --flood-key {usual}")).await.unwrap_err().contains("--flood-key"));
+    bench.assert_checked(&format!("{run} --flood-key {flood}")).await;
+    let report = std::fs::read_to_string(bench.folder.path().join("report")).unwrap();
+    assert!(!report.contains(&flood));
+    let report: Value = serde_json::from_str(&report).unwrap();
+    assert!(report["flood"]["answered"].as_f64() > Some(0.0), "{report}");
+    assert!(report["overall"]["searches"]["count"].as_u64() < Some(30 * SECONDS), "{report}");
 }

@@ -4,6 +4,7 @@ use serde::Deserialize;
 use tidemark_api::{Direction, Fields, Hit, ReadRequest, ReceiptRequest, SearchRequest};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Commit, Commits, Index, PerIndex};
+use tidemark_gateway::Caller;
 
 use super::{
     Stories,
@@ -191,7 +192,9 @@ impl Stories {
     ) -> Result<(), Failure> {
         let asked = self.tick();
         let opened = client
-            .call(|gateway| async move { gateway.open_receipt(ReceiptRequest { receipt }).await })
+            .call(|gateway| async move {
+                gateway.open_receipt(&Caller::local(), ReceiptRequest { receipt }).await
+            })
             .await?;
         trace::add("story hits withheld from receipts".into(), opened.withheld.len() as u64);
         self.note(Scope::Receipt(cited, given), shown(&opened.hits, asked));

@@ -51,14 +51,14 @@ enum Route {
 
 async fn send(gateway: Gateway, route: Route, body: Vec<u8>) -> Result<(), ApiError> {
     match route {
-        Route::Search => gateway.search(parse_request(&body)?).await.map(drop),
+        Route::Search => gateway.search(&Caller::local(), parse_request(&body)?).await.map(drop),
         Route::Write(index) => gateway.write_json(index, body.into()).await.map(drop),
-        Route::Read(index) => gateway.read(Caller::Operator, index, parse_request(&body)?).await.map(drop),
+        Route::Read(index) => gateway.read(&Caller::local(), index, parse_request(&body)?).await.map(drop),
         Route::Hold => {
             gateway.place_hold(&tidemark_gateway::keys::Key::local(), parse_request(&body)?).await.map(drop)
         }
         Route::Missing => gateway
-            .missing(Caller::Operator, Index::Token, parse_request::<MissingQuery>(&body)?)
+            .missing(&Caller::local(), Index::Token, parse_request::<MissingQuery>(&body)?)
             .await
             .map(drop),
     }

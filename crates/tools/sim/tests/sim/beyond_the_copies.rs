@@ -6,6 +6,7 @@ use tidemark_api::{ErrorCode, Op, OpenRequest, ReceiptRequest, SearchRequest};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
 use tidemark_env::disk::DiskImage;
+use tidemark_gateway::Caller;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
@@ -121,7 +122,7 @@ async fn assert_refuses_all(sleeper: &Client, receipt: &str) {
     while Instant::now() < end {
         let request = ReceiptRequest { receipt: receipt.into() };
         let (opened, found, saved) = tokio::join!(
-            sleeper.call(|gateway| async move { gateway.open_receipt(request).await }),
+            sleeper.call(|gateway| async move { gateway.open_receipt(&Caller::local(), request).await }),
             sleeper.search(filings::query(0)),
             delete(sleeper, 2),
         );
@@ -142,7 +143,7 @@ async fn cite_all(client: &Client) -> (String, Vec<String>) {
 async fn assert_withholds(client: &Client, (receipt, ids): &(String, Vec<String>), numbers: &[u64]) {
     let open = async || {
         let request = ReceiptRequest { receipt: receipt.clone() };
-        client.call(|gateway| async move { gateway.open_receipt(request).await }).await
+        client.call(|gateway| async move { gateway.open_receipt(&Caller::local(), request).await }).await
     };
     let ranks = within(seconds(20), open).await.unwrap().withheld;
     let mut withheld = Vec::from_iter(ranks.into_iter().map(|rank| ids[rank as usize - 1].clone()));

@@ -6,6 +6,7 @@ use serde_json::json;
 use tidemark_api::ReceiptRequest;
 use tidemark_check::Gateway;
 use tidemark_core::{Index, PerIndex, Timestamp};
+use tidemark_gateway::Caller;
 use tidemark_log::LogClient;
 use tidemark_map::receipt_keys;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
@@ -106,7 +107,12 @@ async fn withhold(client: &Client, docket: &str) {
 
 async fn is_withheld(client: &Client, receipt: &str) -> bool {
     let request = ReceiptRequest { receipt: receipt.into() };
-    client.call(|gateway| async move { gateway.open_receipt(request).await }).await.unwrap().hits.is_empty()
+    client
+        .call(|gateway| async move { gateway.open_receipt(&Caller::local(), request).await })
+        .await
+        .unwrap()
+        .hits
+        .is_empty()
 }
 
 #[tokio::test(start_paused = true)]

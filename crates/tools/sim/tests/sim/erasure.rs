@@ -8,6 +8,7 @@ use tidemark_api::{
 };
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
+use tidemark_gateway::Caller;
 use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Load, Secret, Shape, block_on, filings, simulate, within};
 use tidemark_wire::{
@@ -230,7 +231,10 @@ fn an_erasure_lists_and_ends_the_holds_that_keep_the_content_and_no_others() {
         SECRET.ensure_gone(&cluster).unwrap();
 
         let at_cited = SearchRequest { at: Some(cited.at()), ..query.clone() };
-        let refused = client.call(|gateway| async move { Ok(gateway.search(at_cited).await) }).await.unwrap();
+        let refused = client
+            .call(|gateway| async move { Ok(gateway.search(&Caller::local(), at_cited).await) })
+            .await
+            .unwrap();
         let error = refused.unwrap_err();
         assert!(error.code == ErrorCode::ViewExpired && error.message.contains("erasure"), "{error}");
         for restarts in [false, true] {
@@ -246,7 +250,10 @@ fn an_erasure_lists_and_ends_the_holds_that_keep_the_content_and_no_others() {
         assert!(after.hits.iter().any(|hit| hit.id == SECRET.id()));
 
         let request = ReceiptRequest { receipt: cited.receipt.clone().unwrap() };
-        let opened = client.call(|gateway| async move { gateway.open_receipt(request).await }).await.unwrap();
+        let opened = client
+            .call(|gateway| async move { gateway.open_receipt(&Caller::local(), request).await })
+            .await
+            .unwrap();
         let mut hits = cited.hits;
         hits.remove(rank);
         assert_eq!(serde_json::to_string(&opened.hits).unwrap(), serde_json::to_string(&hits).unwrap());

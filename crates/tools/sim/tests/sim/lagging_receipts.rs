@@ -4,6 +4,7 @@ use serde_json::{from_value, json};
 use tidemark_api::{ErrorCode, ReceiptRequest};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::Index;
+use tidemark_gateway::Caller;
 use tidemark_sim::{Client, Shape};
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +24,11 @@ async fn cite(client: &Client, docket: &str) -> String {
 
 async fn is_shown(client: &Client, receipt: &str) -> Result<bool, Failure> {
     let request = ReceiptRequest { receipt: receipt.into() };
-    Ok(client.call(|gateway| async move { gateway.open_receipt(request).await }).await?.withheld.is_empty())
+    Ok(client
+        .call(|gateway| async move { gateway.open_receipt(&Caller::local(), request).await })
+        .await?
+        .withheld
+        .is_empty())
 }
 
 /// The rule matches the cited text, or only a later one. The replica that is left lacks the release, or the hit's vector.

@@ -25,6 +25,7 @@ mod lost_recoveries;
 mod migration;
 mod old_disks;
 mod one_log;
+mod overload;
 mod paused_gateway;
 mod placement;
 mod readiness;

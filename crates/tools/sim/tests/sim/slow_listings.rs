@@ -13,8 +13,8 @@ fn a_listing_for_a_seal_waits_for_a_shard_that_is_only_slow() {
         sleep(seconds(5)).await;
         cluster.bed.speed(&replicas(&cluster, 0).await[0]).set_search_time(seconds(20));
         let (request, began) = (from_value(json!({"filter": {"docket": "sealed"}})).unwrap(), Instant::now());
-        let caller = tidemark_gateway::Caller::Operator;
-        let page = client.call(move |gateway| async move { gateway.list(caller, request).await }).await;
+        let caller = tidemark_gateway::Caller::local();
+        let page = client.call(move |gateway| async move { gateway.list(&caller, request).await }).await;
         assert_eq!(page.unwrap().cursor, None);
         assert!(began.elapsed() >= seconds(20), "no pass was slow");
     });
@@ -31,8 +31,8 @@ fn a_listing_that_is_repeated_ends_however_long_a_pass_takes() {
         for _ in 0..4 {
             let (request, began) =
                 (from_value(json!({"filter": {"docket": "sealed"}})).unwrap(), Instant::now());
-            let caller = tidemark_gateway::Caller::Operator;
-            match client.call(move |gateway| async move { gateway.list(caller, request).await }).await {
+            let caller = tidemark_gateway::Caller::local();
+            match client.call(move |gateway| async move { gateway.list(&caller, request).await }).await {
                 Ok(page) => return assert_eq!(page.cursor, None),
                 Err(failure) => assert!(began.elapsed() >= seconds(5), "{failure}"),
             }

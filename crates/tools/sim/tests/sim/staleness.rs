@@ -8,6 +8,7 @@ use tidemark_api::{
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision, Timestamp};
 use tidemark_env::Clock;
+use tidemark_gateway::Caller;
 use tidemark_sim::{Client, Cluster, Shape, block_on, filings};
 use tidemark_wire::{Call, map::Role, shard::Gather};
 use tokio::time::sleep;
@@ -254,7 +255,9 @@ fn check_staleness_of_large_receipts(longest_job: std::time::Duration) {
             // An opening has a short timeout of its own.
             cluster.bed.speed(&client.address).set_cpu_time(seconds(1));
             let open = ReceiptRequest { receipt: answer.receipt.unwrap() };
-            let opened = client.call(|gateway| async move { gateway.open_receipt(open).await }).await;
+            let opened = client
+                .call(|gateway| async move { gateway.open_receipt(&Caller::local(), open).await })
+                .await;
             assert_eq!(opened.unwrap().stages, answer.stages);
         }
     });

@@ -29,13 +29,14 @@ use super::{
     search::{cases_at, roles_at},
 };
 use crate::{
+    caller::Caller,
     error::check_at_most,
     gateway::Gateway,
     heavy::off_thread,
     ranking::timeout_of,
     seals::receipts::Issuer,
     services::Services,
-    view::{Failure, Pin, Views, Wanted, stored_fields},
+    view::{Failure, Pin, Reader, Views, Wanted, stored_fields},
 };
 
 /// Enough to fill a round of calls, and few enough that searches take their turns between a long draft's.
@@ -52,10 +53,10 @@ struct Attempt<'a> {
 }
 
 impl Gateway {
-    pub async fn check(&self, request: CheckRequest) -> Result<CheckResponse, ApiError> {
+    pub async fn check(&self, caller: &Caller, request: CheckRequest) -> Result<CheckResponse, ApiError> {
         check_at_most("`text`", request.text.len(), MAX_DRAFT_BYTES, "bytes")?;
         let deadline = Instant::now() + timeout_of(request.timeout_ms())?;
-        let _admitted = self.admit()?;
+        let _admitted = self.admit(caller)?;
         let Services { views, ring, .. } = self.services()?;
         let read = move || {
             let sent = request.receipt.then(|| to_raw_value(&request).expect("a request is plain data"));
@@ -67,18 +68,12 @@ impl Gateway {
             Some(sent) => Some(Issuer::until(ring, deadline, request.max_staleness_ms, sent).await?),
             None => None,
         };
-        let check = views.numbered(request, |request| async move {
-            let wanted = Wanted {
-                session: request.session.unwrap_or_default().0,
-                at: request.at.map(|at| at.map(|&commit| Some(commit))).unwrap_or_default(),
-                max_staleness_ms: request.max_staleness_ms,
-                ..Wanted::within(deadline.saturating_duration_since(Instant::now()))
-            };
-            views.pinned(&wanted, |pin| attempt(self.env(), views, draft, pin)).await
-        });
+        let check = |reader, request| check(self.env(), reader, draft, request, deadline);
         // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
-        let check = async { Ok((views.era(), check.await?)) };
-        let (era, (answer, cited)) = self.reading(Reading::Filings, check).await?;
+        let check = |reader| async move {
+            Ok((views.era(), views.numbered(request, |request| check(reader, request)).await?))
+        };
+        let (era, (answer, cited)) = self.reading(caller, Reading::Filings, check).await?;
         match issuer {
             Some(issuer) => issuer.issue_for_check(self.env(), answer, &cited, era).await,
             None => Ok(answer),
@@ -87,6 +82,22 @@ impl Gateway {
 }
 
 /// The answer, and the filings that it names.
+async fn check(
+    env: &Env,
+    reader: Reader<'_>,
+    draft: &Arc<Draft>,
+    request: CheckRequest,
+    deadline: Instant,
+) -> Result<(CheckResponse, Vec<Hit>), ApiError> {
+    let wanted = Wanted {
+        session: request.session.unwrap_or_default().0,
+        at: request.at.map(|at| at.map(|&commit| Some(commit))).unwrap_or_default(),
+        max_staleness_ms: request.max_staleness_ms,
+        ..Wanted::within(deadline.saturating_duration_since(Instant::now()))
+    };
+    reader.pinned(&wanted, |pin| attempt(env, reader.views, draft, pin)).await
+}
+
 async fn attempt(
     env: &Env,
     views: &Views,

@@ -26,6 +26,7 @@ use signature::{Signer, check_unsigned};
 
 use super::reading::Reading;
 use crate::{
+    caller::Caller,
     encoder,
     fanout::Admitted,
     gateway::Gateway,
@@ -33,25 +34,27 @@ use crate::{
     ranking::{Plan, check_timeout},
     seals::receipts::Issuer,
     services::Services,
+    view::Reader,
 };
 
 /// A longer text is parsed off the threads that serve other searches.
 const INLINE_TEXT_BYTES: usize = 16 << 10;
 
 impl Gateway {
-    pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
+    pub async fn search(&self, caller: &Caller, request: SearchRequest) -> Result<SearchResponse, ApiError> {
         let sent = request.receipt.then(|| to_raw_value(&request).expect("a request is plain data"));
-        self.search_as_sent(self.admit()?, request, sent).await
+        self.search_as_sent(caller, self.admit(caller)?, request, sent).await
     }
 
     /// A search that is shed need not even be parsed.
-    pub(crate) fn admit(&self) -> Result<Admitted, ApiError> {
-        self.services().map_or(Ok(Admitted), |services| services.views.waves.shedding.admit())
+    pub(crate) fn admit(&self, caller: &Caller) -> Result<Admitted, ApiError> {
+        self.services().map_or(Ok(Admitted), |services| services.views.waves.shedding.admit(caller.stake()))
     }
 
     /// With `sent`, which is the JSON of `request`, the answer has a receipt that quotes it.
     pub(crate) async fn search_as_sent(
         &self,
+        caller: &Caller,
         _: Admitted,
         mut request: SearchRequest,
         sent: Option<Box<RawValue>>,
@@ -62,16 +65,18 @@ impl Gateway {
             None => None,
         };
         let mut request =
-            encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder()).await?;
-        let search = async {
+            encoder::complete(request, caller.stake(), self.env(), settings.models.as_ref(), self.encoder())
+                .await?;
+        let search = |reader| async move {
             // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
             let era = views.era();
             let warning = since::check(views, &mut request).await?;
-            let mut answer = views.numbered(request, |request| self.search_by_current_rules(request)).await?;
+            let mut answer =
+                views.numbered(request, |request| self.search_by_current_rules(reader, request)).await?;
             answer.warnings.extend(warning);
             Ok((answer, era))
         };
-        let (answer, era) = self.reading(Reading::Filings, search).await?;
+        let (answer, era) = self.reading(caller, Reading::Filings, search).await?;
         match issuer {
             Some(issuer) => Box::pin(issuer.issue(self.env(), answer, era)).await,
             None => Ok(answer),
@@ -79,7 +84,11 @@ impl Gateway {
     }
 
     /// Reads the search again if an upgrade changes the rules under it.
-    async fn search_by_current_rules(&self, mut request: SearchRequest) -> Result<SearchResponse, ApiError> {
+    async fn search_by_current_rules(
+        &self,
+        reader: Reader<'_>,
+        mut request: SearchRequest,
+    ) -> Result<SearchResponse, ApiError> {
         let barriers = &self.services()?.views.barriers;
         let deadline = Instant::now() + check_timeout(&request)?;
         let program = self.env().program();
@@ -87,7 +96,7 @@ impl Gateway {
             let (rules, has_barrier) = (barriers.rules(), barriers.seen().is_some());
             let may_change = program.oldest < program.newest && (rules < program.newest || !has_barrier);
             let copy = may_change.then(|| Box::new(request.clone()));
-            match (rules.apply_to(self.plan_and_search(request, deadline)).await, copy) {
+            match (rules.apply_to(self.plan_and_search(reader, request, deadline)).await, copy) {
                 (Err(_), Some(copy)) if barriers.rules() != rules => request = *copy,
                 (outcome, _) => return outcome,
             }
@@ -96,6 +105,7 @@ impl Gateway {
 
     async fn plan_and_search(
         &self,
+        reader: Reader<'_>,
         mut request: SearchRequest,
         deadline: Instant,
     ) -> Result<SearchResponse, ApiError> {
@@ -118,7 +128,7 @@ impl Gateway {
         let understood = plan.understood.take();
         let first_seals = plan.resume.filter(|_| !is_unsigned).map(|place| place.view.seals);
         let (plan, metrics) = (&plan, self.counters());
-        let mut response = views
+        let mut response = reader
             .pinned(&plan.wanted, |pin| async move {
                 let attempt = Attempt { plan, first_seals, pin, shards, views, metrics };
                 match &plan.exhaustive {

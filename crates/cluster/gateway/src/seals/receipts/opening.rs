@@ -17,12 +17,13 @@ use super::{
     search::stated,
 };
 use crate::{
+    caller::Caller,
     error::overloaded,
     gateway::Gateway,
     heavy::off_thread,
     routes::reading::Reading,
     services::Services,
-    view::{READ_TIMEOUT, Wanted},
+    view::{READ_TIMEOUT, Reader, Wanted},
 };
 
 /// A receipt's hits, and what is known of its history.
@@ -100,11 +101,19 @@ impl Case {
 }
 
 impl Gateway {
-    pub async fn open_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
-        self.reading(Reading::Filings, self.sort_out_receipt(request)).await
+    pub async fn open_receipt(
+        &self,
+        caller: &Caller,
+        request: ReceiptRequest,
+    ) -> Result<OpenedReceipt, ApiError> {
+        self.reading(caller, Reading::Filings, |reader| self.sort_out_receipt(reader, request)).await
     }
 
-    async fn sort_out_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
+    async fn sort_out_receipt(
+        &self,
+        reader: Reader<'_>,
+        request: ReceiptRequest,
+    ) -> Result<OpenedReceipt, ApiError> {
         let services @ Services { views, ring, .. } = self.services()?;
         let wanted = Wanted::within(READ_TIMEOUT);
         let turn = timeout_at(wanted.deadline, ring.openings.acquire()).await;
@@ -113,7 +122,7 @@ impl Gateway {
             read(self.env(), ring, request.receipt, wanted.deadline).await?;
 
         let keys = &Vec::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
-        let standings = views.pinned(&wanted, |pin| async move {
+        let standings = reader.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
             Ok((pin.standings(view, keys.iter().copied()).await?, view.seals))
         });
@@ -140,7 +149,7 @@ impl Gateway {
             }
             let (wanted, keys) =
                 (Wanted { session, ..wanted }, &Vec::from_iter(unsure.iter().map(|&it| keys[it])));
-            let now = views.pinned(&wanted, |pin| async move {
+            let now = reader.pinned(&wanted, |pin| async move {
                 let view = pin.view().await?;
                 let current =
                     pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None });

@@ -51,8 +51,14 @@ impl Services {
         let least = self.unless_lost(place.least);
         // An admin may yet release a withheld filing, so it needs this rule's fact too.
         let filter = &order.order.filter;
-        let listing =
-            Listing { filter, past_revisions: true, in_doubt: false, doubted: Doubted::Listed, least };
+        let listing = Listing {
+            filter,
+            past_revisions: true,
+            in_doubt: false,
+            doubted: Doubted::Listed,
+            least,
+            reader: None,
+        };
         let mut swept = Swept::default();
         match self.list_matches(listing, place.after).await {
             Ok((matches, last)) => {

@@ -153,7 +153,7 @@ fn under_that_lag_a_listing_a_matching_put_and_a_call_to_withhold_all_end() {
         write(&client, Index::Keyword, filed(1, 2, "listed")).await.unwrap();
         let mut request: ListRequest = from_value(json!({"filter": {"docket": "listed"}})).unwrap();
         let list = async |request| {
-            client.call(|gateway| async move { gateway.list(Caller::Operator, request).await }).await
+            client.call(|gateway| async move { gateway.list(&Caller::local(), request).await }).await
         };
         request.cursor = list(request.clone()).await.unwrap().cursor;
         let page = within(seconds(65), async || list(request.clone()).await).await.unwrap();

@@ -1,0 +1,139 @@
+//! Shards whose searches take time, under more than they can answer.
+//!
+//! Each shard has one core with the real queue. A search takes it [`COST`], so three replicas answer [`CAPACITY`] a second.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_api::SearchRequest;
+use tidemark_env::Kind;
+use tidemark_gateway::{
+    Caller,
+    keys::{self, Key},
+};
+use tidemark_sim::{Client, Cluster, Shape, block_on, filings};
+use tidemark_wire::map::Role;
+use tokio::time::{Instant, sleep};
+
+use crate::support::{delete, loaded, seconds};
+
+const COST: Duration = Duration::from_millis(3);
+const CAPACITY: f64 = 1000.0;
+/// The searches of a key with this share take twenty times as long.
+const DEAR: u16 = 2;
+
+async fn cluster(gateways: usize) -> (Arc<Cluster>, Vec<Client>) {
+    let (cluster, _) =
+        loaded(Shape { partitions: 1, replicas: 3, gateways, zones: 3, ..Shape::default() }).await;
+    for shard in cluster.with_role(Role::Shard) {
+        cluster.bed.speed(&shard).set_search_cost(|stake, kind| match kind {
+            Kind::Lookup => Duration::ZERO,
+            Kind::Search if stake.share.get() == DEAR => 20 * COST,
+            Kind::Search => COST,
+        });
+    }
+    sleep(seconds(1)).await;
+    let clients = cluster.clients();
+    (cluster, clients)
+}
+
+fn caller(name: &str, share: u16) -> Caller {
+    Caller::of(Arc::new(Key::new(name, &[keys::Role::Search]).with_share(share.try_into().unwrap())))
+}
+
+#[derive(Debug)]
+struct Outcome {
+    answered: usize,
+    missed: usize,
+    p99_ms: u128,
+}
+
+/// Offers searches at random moments, to the gateways in turn. `load` is a part of the capacity, and `during` is in seconds.
+async fn offer(caller: &Caller, gateways: &[Client], load: f64, during: Range<u64>, seed: u64) -> Outcome {
+    let (mut random, mut due) = (StdRng::seed_from_u64(seed), during.start as f64);
+    let moments = std::iter::from_fn(|| {
+        due -= (1.0 - random.random::<f64>()).ln() / (load * CAPACITY);
+        (due < during.end as f64).then(|| Duration::from_secs_f64(due))
+    });
+    let searches = moments.zip(gateways.iter().cycle()).map(|(due, gateway)| async move {
+        sleep(due).await;
+        let text = filings::query(due.as_millis() as u64).text;
+        let query = SearchRequest { text, limit: Some(1), candidates: Some(1), ..SearchRequest::default() };
+        let (began, caller) = (Instant::now(), caller.clone());
+        let answer = gateway.call(|gateway| async move { gateway.search(&caller, query).await }).await;
+        answer.ok().map(|_| began.elapsed())
+    });
+    let all = join_all(searches).await;
+    let mut took = Vec::from_iter(all.iter().flatten());
+    took.sort_unstable();
+    let p99_ms = took.get(took.len() * 99 / 100).map_or(0, |it| it.as_millis());
+    let outcome = Outcome { answered: took.len(), missed: all.len() - took.len(), p99_ms };
+    eprintln!("{load} of the capacity, in {during:?}: {outcome:?}");
+    outcome
+}
+
+/// The part of the capacity that an outcome's answers took.
+fn part(outcome: &Outcome, seconds: u64) -> f64 {
+    outcome.answered as f64 / CAPACITY / seconds as f64
+}
+
+#[test]
+fn a_flood_costs_the_usual_key_no_search_through_whichever_gateways_they_come() {
+    for (seed, usual_at, flood_at) in [(1, 0..1, 0..1), (2, 0..1, 1..3), (3, 0..3, 0..1)] {
+        block_on(async {
+            let (_cluster, gateways) = cluster(3).await;
+            let (usual, flood) = (caller("usual", 1), caller("flood", 1));
+            let (usual, flood) = tokio::join!(
+                offer(&usual, &gateways[usual_at], 0.4, 0..7, seed),
+                offer(&flood, &gateways[flood_at], 2.0, 1..6, seed + 10),
+            );
+            assert!(usual.missed == 0 && usual.p99_ms < 100, "{usual:?}");
+            assert!(part(&flood, 5) > 0.5, "the flood has its share: {flood:?}");
+        });
+    }
+}
+
+#[test]
+fn a_few_dear_searches_count_by_their_time() {
+    block_on(async {
+        let (_cluster, gateways) = cluster(2).await;
+        let (usual, dear) = (caller("usual", 3), caller("dear", DEAR));
+        let (usual, dear) =
+            tokio::join!(offer(&usual, &gateways, 0.4, 0..10, 1), offer(&dear, &gateways, 0.1, 1..10, 2));
+        assert!(usual.missed == 0 && usual.p99_ms < 200, "{usual:?}");
+        assert!(dear.missed > 0 && dear.answered > 0, "{dear:?}");
+    });
+}
+
+#[test]
+fn keys_that_all_want_more_have_time_by_their_shares() {
+    block_on(async {
+        let (_cluster, gateways) = cluster(2).await;
+        let (small, large) = (caller("small", 1), caller("large", 3));
+        let (small, large) =
+            tokio::join!(offer(&small, &gateways, 1.5, 0..6, 1), offer(&large, &gateways[..1], 1.0, 0..6, 2));
+        assert!((0.22..0.28).contains(&part(&small, 6)), "{small:?}");
+        assert!((0.71..0.79).contains(&part(&large, 6)), "{large:?}");
+    });
+}
+
+#[test]
+fn an_analyst_and_deletes_get_through_a_flood_of_many_keys() {
+    block_on(async {
+        let (_cluster, gateways) = cluster(2).await;
+        let (analyst, jobs) =
+            (caller("analyst", 1), Vec::from_iter((0..20).map(|it| caller(&format!("job {it}"), 1))));
+        let floods =
+            join_all(jobs.iter().zip(10..).map(|(job, seed)| offer(job, &gateways, 0.15, 1..6, seed)));
+        let deletes = async {
+            for number in 0..50 {
+                delete(&gateways[0], number).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let (analyst, floods, ()) = tokio::join!(offer(&analyst, &gateways, 0.01, 0..6, 1), floods, deletes);
+        assert!(analyst.missed == 0 && analyst.p99_ms < 200, "{analyst:?}");
+        assert!(floods.iter().all(|flood| (0.04..0.06).contains(&part(flood, 5))), "{floods:?}");
+    });
+}
