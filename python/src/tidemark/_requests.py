@@ -43,6 +43,8 @@ class Query(TypedDict, total=False):
 
     vector: ArrayLike
     tokens: ArrayLike
+    cites: str
+    like: str
     filter: Mapping[str, Any]
     limit: int
     candidates: int

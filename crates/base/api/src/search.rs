@@ -80,10 +80,16 @@ pub struct SearchRequest {
     pub vector: Option<Vector>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokens: Option<Tokens>,
+    /// Only the other filings that cite the one with this id, under any of its citations.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cites: Option<String>,
+    /// In place of `text` and vectors: the filings that are like the one with this id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub like: Option<String>,
     /// What made `vector` and `tokens`. A cluster that records its models needs it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub models: Option<MadeBy>,
-    /// Keeps a cluster that has models from making `vector` and `tokens` out of `text`.
+    /// Keeps a cluster that has models from making `vector` and `tokens` out of `text`, and `like` from using vectors.
     #[serde(skip_serializing_if = "Not::not")]
     pub keyword_only: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -248,7 +254,7 @@ pub enum WarningCode {
     UnknownSince,
     /// With `collapse`, a seal since the first page has taken a group from the list, although it still has a match.
     GroupsLeftOut,
-    /// Under the legal ranking, no eligible filing has a case citation of `text` as its own.
+    /// Under the legal ranking, no eligible filing has a case citation of `text` as its own. Or the filing of `cites` has no citation.
     UnknownCitation,
     /// One has, but under another name than `text` gives it.
     NameDiffers,

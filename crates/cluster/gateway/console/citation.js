@@ -2,15 +2,14 @@
 
 import { INDEXES, call } from "./api.js";
 import { element, folded, notice, time } from "./dom.js";
-import { titleOf } from "./filing.js";
 import { describeFilter, describeOptions, describeOrder, describeSought } from "./filter.js";
 import { describeFreshness } from "./freshness.js";
+import { pagesOf, quotationOf } from "./quoting.js";
 import { refusal } from "./refusal.js";
+import { titleOf } from "./roles.js";
 
 /** A link that would be longer lists only the cited hit's page, so that it can still be mailed. */
 const LINK_CHARACTERS = 16_000;
-
-export const pagesOf = ({ page, last_page }) => (last_page === undefined ? `${page}` : `${page}-${last_page}`);
 
 /** As in “128 S. Ct. 2783, 2827 (dissent)”, for each passage whose reporter is known. */
 function pinCites({ passages = [] }) {
@@ -62,21 +61,11 @@ export async function citationView(hit, rank, list, isUnsealed) {
     sessionStorage.setItem("label", label.value);
     write();
   };
-  copy.onclick = async () => {
-    copy.textContent = "Checking…";
-    if (!(await forgetEndedHold(first).then(isUnsealed).catch(() => false))) {
-      copy.textContent = "Not copied: try again";
-      return;
-    }
-    write();
-    whole.select();
-    // A page that is not served over HTTPS or from this machine has no clipboard.
-    const copied = await navigator.clipboard?.writeText(whole.value).then(() => true, () => false);
-    copy.textContent = copied ? "Copied" : "Selected: copy it with the keyboard";
-  };
+  copy.onclick = () => copyText(copy, whole, () => forgetEndedHold(first).then(isUnsealed), write);
   write();
   const parts = [
     element("h2", {}, "Citation"),
+    ...quotationParts(await quotationOf(hit), isUnsealed),
     element("div", { className: "row options" }, element("label", {}, "Label ", label)),
     whole,
     element("p", {}, copy, " ", element("a", { id: "receipt", href }, "Open the link")),
@@ -84,6 +73,27 @@ export async function citationView(hit, rank, list, isUnsealed) {
     holdForm(first, label, isUnsealed, write),
   ];
   return { parts };
+}
+
+/** Copies what `box` has after `write`, if the hit `isUnsealed`. `button` says how that went. */
+async function copyText(button, box, isUnsealed, write = () => {}) {
+  button.textContent = "Checking…";
+  if (!(await isUnsealed().catch(() => false))) {
+    button.textContent = "Not copied: try again";
+    return;
+  }
+  write();
+  box.select();
+  // A page that is not served over HTTPS or from this machine has no clipboard.
+  const copied = await navigator.clipboard?.writeText(box.value).then(() => true, () => false);
+  button.textContent = copied ? "Copied" : "Selected: copy it with the keyboard";
+}
+
+function quotationParts(value, isUnsealed) {
+  if (!value) return [];
+  const box = element("textarea", { readOnly: true, rows: 5, ariaLabel: "Quotation", value });
+  const copy = element("button", { className: "primary", onclick: () => copyText(copy, box, isUnsealed) }, "Copy for a brief");
+  return [box, element("p", {}, copy), element("h2", {}, "How it was found")];
 }
 
 async function forgetEndedHold(page) {

@@ -3,11 +3,10 @@
 import { call } from "./api.js";
 import { element, notice } from "./dom.js";
 import { highlighted, marked, placesOf } from "./marks.js";
-import { fieldFor } from "./roles.js";
+import { linkCitations, relatedLinks } from "./related.js";
+import { fieldFor, titleOf } from "./roles.js";
 
 const UNCHECKED = "This is the current text. The one that the search ranked is no longer kept, so a correction since then can't be ruled out.";
-
-export const titleOf = (hit) => String(hit.fields[fieldFor("title", hit.fields)] ?? "").trim() || hit.id;
 
 /**
  * Each hit's filing as the search ranked it, or if no commit is given or that one is not kept, as it is. A sealed one has no `text`.
@@ -43,6 +42,8 @@ export function filingView(filing, hit, terms, news) {
   const nodes = marked(filing.text, [...(start < 0 ? [] : highlighted(hit.snippet, start)), ...placesOf(terms, filing.text)]);
   const article = element("article", {}, ...nodes);
 
+  linkCitations(article, filing);
+
   const marks = [...article.children];
   let current = -1;
   const position = element("small", { role: "status" });
@@ -67,6 +68,7 @@ export function filingView(filing, hit, terms, news) {
       news && notice("warning", news),
       !filing.isRanked && notice("warning", change || UNCHECKED),
       element("p", { className: "facts" }, facts.map(([name, value]) => `${name}: ${value}`).join(" · ")),
+      element("p", {}, relatedLinks(filing)),
       article,
     ],
     // The warning about a change must not be scrolled away.

@@ -1,6 +1,7 @@
 // Turns the search form into a filter, and a request into words. What can't be applied is an error, and is never dropped.
 
 import { count, duration, time } from "./dom.js";
+import { RELATIONS } from "./related.js";
 import { isDateField } from "./roles.js";
 
 /** What a search has unless it asks for more. */
@@ -111,9 +112,10 @@ export function describeFilter(filter) {
 }
 
 /** What a request looks for, apart from its filter. */
-export function describeSought({ text, vector }, quoted = (words) => words) {
-  if (text) return quoted(text);
-  return vector ? "a vector" : "every filing";
+export function describeSought(request, quoted = (words) => words) {
+  const related = Object.entries(RELATIONS).filter(([key]) => request[key]).map(([key, words]) => `${words} ${request[key]}`);
+  const sought = request.text ? quoted(request.text) : request.vector && "a vector";
+  return [sought, ...related].filter(Boolean).join(" among ") || "every filing";
 }
 
 /** A search's `sort` in words, or nothing. */

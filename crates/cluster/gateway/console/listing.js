@@ -6,14 +6,16 @@
 // A receipt speaks only for the text that was ranked. Any other stays open only while the cluster still gives it.
 
 import { SEARCH_MS, call, isOutage } from "./api.js";
-import { citationView, pagesOf } from "./citation.js";
+import { citationView } from "./citation.js";
 import { showDialog } from "./dialog.js";
 import { byId, element, notice } from "./dom.js";
-import { filingView, isSameFiling, readFilings, titleOf } from "./filing.js";
+import { filingView, isSameFiling, readFilings } from "./filing.js";
 import { freshnessView } from "./freshness.js";
 import { highlighted, marked, termsOf } from "./marks.js";
+import { pagesOf } from "./quoting.js";
 import { refusalWhileTrying } from "./refusal.js";
-import { fieldFor } from "./roles.js";
+import { relatedLinks } from "./related.js";
+import { fieldFor, titleOf } from "./roles.js";
 import { SealWatch } from "./watch.js";
 
 const OTHER_FIELDS_SHOWN = 4;
@@ -100,10 +102,15 @@ export class Listing {
     isInDialog: (page) => this.#isInDialog(page),
     onWithheld: (page, ranks) => this.#drop(page, ranks),
     checkDialog: (page) => this.#isInDialog(page) && this.#opened.check?.(),
-    onChecked: () => this.#opened?.retry?.(),
+    onChecked: () => {
+      this.#opened?.retry?.();
+      this.onChecked();
+    },
   });
   /** Called when hits have left the list. */
   onSealed = () => {};
+  /** Called after each round of checks for seals. */
+  onChecked = () => {};
   #freshness;
   /** The `page` and `rank` of the hit that the dialog was last opened for, its `filingId`, any `check` of its text, and in an outage a `retry`. */
   #opened;
@@ -231,6 +238,7 @@ export class Listing {
       element("p", { className: "facts" }, ...facts.flatMap((fact) => [" · ", element("span", {}, fact)]).slice(1)),
       ...quotations(hit),
       element("button", { onclick: () => show(cite) }, "Cite"),
+      relatedLinks(hit),
     );
     item.dataset.id = hit.id;
     this.#openers.set(item, () => show(open));

@@ -1,6 +1,7 @@
 // Shows the view that the address names. A search is all in the address, so a link repeats it.
 
 import { readAddress, searchAddress } from "./address.js";
+import { showCheck, watchFindings } from "./brief.js";
 import { watchCluster } from "./cluster.js";
 import { followHistory } from "./dialog.js";
 import { byId, notice } from "./dom.js";
@@ -34,14 +35,16 @@ async function route({ isReturn = false, place } = {}) {
   leavingCluster = new AbortController();
   const { name, params } = readAddress(hash);
   document.title = [subjectOf(name, params), "Tidemark"].filter(Boolean).join(" | ");
-  const view = name === "cluster" ? "cluster" : "search";
-  for (const tab of ["search", "cluster"]) {
+  const view = ["cluster", "check"].includes(name) ? name : "search";
+  for (const tab of ["search", "check", "cluster"]) {
     byId(`${tab}-view`).hidden = tab !== view;
     byId(`${tab}-tab`).ariaCurrent = tab === view ? "page" : null;
   }
   byId("dialog").close();
   byId("results").replaceChildren();
   scrollTo(0, 0);
+  watchFindings();
+  if (view === "check") return showCheck(params);
   if (view === "cluster") return watchCluster(leavingCluster.signal);
 
   fillForm(name === "search" ? params : new URLSearchParams());
@@ -73,8 +76,11 @@ async function route({ isReturn = false, place } = {}) {
 /** What tells this tab from the others. It has nothing of any filing, since the browser's history keeps it. */
 function subjectOf(name, params) {
   if (name === "cluster") return "Cluster";
+  if (name === "check") return "Briefs";
   if (name === "new") return "What is new";
   if (name === "receipt") return `Cited result ${Number(params.get("rank"))}`;
+  const related = (params.has("cites") && "Cited by") || (params.has("like") && "More like this");
+  if (related) return related;
   return ["q", "court", "field", "from", "to"].map((key) => params.get(key)).filter(Boolean).join(", ");
 }
 
@@ -82,6 +88,8 @@ byId("query").addEventListener("input", () => byId("query").elements.q.setCustom
 
 byId("query").addEventListener("submit", (event) => {
   event.preventDefault();
+  // Words take the place of a filing to be like.
+  if (event.target.elements.q.value.trim()) event.target.elements.like.value = "";
   const filled = [...new FormData(event.target)].filter(([, value]) => value.trim());
   if (!asksForSomething(new URLSearchParams(filled))) {
     event.target.elements.q.setCustomValidity("Type some words, or choose a court, dates or another field.");
@@ -116,7 +124,7 @@ addEventListener("popstate", () => {
   if (location.hash !== shown.hash || move === "replace") route({ isReturn: move === "traverse" });
   followHistory();
 });
-document.addEventListener("visibilitychange", watchSeals);
+for (const watch of [watchSeals, watchFindings]) document.addEventListener("visibilitychange", watch);
 setInterval(() => shown.listing?.refreshAge(), AGE_REFRESH_MS);
 history.scrollRestoration = "manual";
 // A session belongs to one cluster, and a reload is what people try when theirs has been replaced.

@@ -107,10 +107,16 @@ export function placesOf(terms, text) {
   return places;
 }
 
-/** The places of a snippet's highlights. They count code points, which a JavaScript string does not. */
+/** Turns the API's places in `text`, which count code points, into those of a JavaScript string. */
+export function unitsOf(text) {
+  const wide = [...text.matchAll(/[\u{10000}-\u{10ffff}]/gu)].map(({ index }, before) => index - before);
+  return (point) => point + wide.filter((at) => at < point).length;
+}
+
+/** The places of a snippet's highlights. */
 export function highlighted({ text, highlights }, offset = 0) {
-  const points = [...text];
-  return highlights.map((ends) => ends.map((end) => offset + points.slice(0, end).join("").length));
+  const unit = unitsOf(text);
+  return highlights.map((ends) => ends.map((end) => offset + unit(end)));
 }
 
 /** `text` as nodes, with `places` marked. Of those that overlap, the first and longest is. */

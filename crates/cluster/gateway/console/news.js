@@ -14,11 +14,12 @@ export async function showNews(listing, params, length) {
   const [cited] = (await openLink(listing, params)) ?? [];
   if (!cited) return;
   listing.earlier = cited;
-  const { text, syntax, ranking, plurals, passages, filter, same_revision, sort, collapse, max_staleness_ms, tolerate_missing } = cited.request;
+  const { text, cites, syntax, ranking, plurals, passages, filter, same_revision, sort, collapse, max_staleness_ms, tolerate_missing } = cited.request;
   const isBestFirst = !sort && ranking === "legal" && isQuestion(cited.request);
   try {
+    if (cited.request.like || cited.citations) throw new Error("Only a search by words or filters can list what is new.");
     const request = {
-      ...{ text, syntax, ranking, plurals, passages, same_revision, collapse, tolerate_missing },
+      ...{ text, cites, syntax, ranking, plurals, passages, same_revision, collapse, tolerate_missing },
       max_staleness_ms: params.has("stale") ? undefined : max_staleness_ms,
       filter: filter ?? {},
       since: commitsOf(cited),

@@ -77,7 +77,7 @@ export async function showReceipt(listing, params) {
   const options = describeOptions(request, listing.earlier);
   const results = before ? `results ${before + 1} to ${total}` : "the first results";
   say("info", `These were ${results} for ${describeSearch(request)}.${options && ` Options: ${options}.`}`);
-  listing.part("understood").append(element("a", { href: `#new?pages=${receipt}` }, "What is new since"));
+  if (!request.like) listing.part("understood").append(element("a", { href: `#new?pages=${receipt}` }, "What is new since"));
   listing.showFreshness();
 
   const withheld = pages.flatMap((page, place) => page.withheld.map((rank) => listing.pages[place].before + rank));

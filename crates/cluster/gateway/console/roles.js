@@ -11,6 +11,8 @@ export const learnRoles = async () => Object.assign(roles, await call("v1/fields
 /** The field that has a role in this filing. One from an old link may have only the usual field. */
 export const fieldFor = (role, fields) => (Object.hasOwn(fields, roles[role]) ? roles[role] : USUAL[role]);
 
+export const titleOf = (hit) => String(hit.fields[fieldFor("title", hit.fields)] ?? "").trim() || hit.id;
+
 export const isDateField = (field) => [roles.date, USUAL.date].includes(field);
 
 /** The field that dates and orders go by. An admin who wants no ranking by age gives that role to a field which no filing has. */

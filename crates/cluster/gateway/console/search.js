@@ -9,6 +9,7 @@ import { describeFreshness, leftOutOf } from "./freshness.js";
 import { markCited } from "./listing.js";
 import { DAMAGED } from "./receipt.js";
 import { UNAVAILABLE, forOperator, placeOfMistake, refusal, searchLink } from "./refusal.js";
+import { nameRelation, showRelation } from "./related.js";
 import { dateField, isDateField, learnRoles } from "./roles.js";
 
 const PAGE = 10;
@@ -26,7 +27,7 @@ function betterControl(field) {
 }
 
 /** Whether the search has words or a filter. The other options alone ask for nothing. */
-export const asksForSomething = (params) => ["q", "court", "from", "to", "field", "except"].some((name) => params.get(name)?.trim());
+export const asksForSomething = (params) => ["q", "court", "from", "to", "field", "except", "cites", "like"].some((name) => params.get(name)?.trim());
 
 export function fillForm(params) {
   byId("query").elements.q.setCustomValidity("");
@@ -37,6 +38,7 @@ export function fillForm(params) {
   }
   // No option applies unseen.
   byId("further").open ||= named.some((input) => byId("further").contains(input) && params.has(input.name));
+  showRelation(params);
   showCourts(false);
 }
 
@@ -88,6 +90,7 @@ class Search {
       this.#request ??= await this.#waitFor(notices, requestOf(this.#params));
       this.#maskedWarnings = await this.#waitFor(notices, this.#warningsBesideExclusions());
       const items = this.#addFirst(await this.#askFirst(notices));
+      await nameRelation(this.#listing, this.#request);
       await (this.#params.has("at") ? this.#findCited(items) : this.#noteEmptyCourts());
       await this.#noteIdleExclusions();
       while (this.#listing.length < length && this.#last.cursor) this.#add(await this.#ask(notices, { cursor: this.#last.cursor }));
@@ -285,25 +288,31 @@ class Search {
   }
 
   #refusal(error) {
+    if (error.code === "not_found") return notice("error", "The filing that this search begins from is not available.");
     if (error.code !== "view_expired" || !this.#params.has("at")) return refusal(error, (error.code === "too_stale" && this.#link) || this.#params);
     return notice("error", "This link's hold has ended, so its search can't be repeated.");
   }
 }
 
 async function requestOf(params) {
+  if (params.get("like") && (params.get("order") || params.has("count"))) {
+    throw new Error("Filings like another are listed by how alike they are, so they can't be counted or put in another order.");
+  }
   await learnRoles();
   // A link that names its commits must give the hits that it gave when it was made.
   const isAsWritten = params.has("at");
   const date = !isAsWritten && ["from", "to", "order"].some((name) => params.get(name)) ? await dateField() : "filed";
   return {
     text: params.get("q") ?? undefined,
+    cites: params.get("cites") || undefined,
+    like: params.get("like") || undefined,
     filter: filterOf(params, date),
     syntax: params.has("plain") ? "plain" : undefined,
     ranking: "legal",
     plurals: !params.has("exact") && !isAsWritten,
     forms: true,
     collapse: params.has("collapse") ? ["docket", "court"] : undefined,
-    passages: params.has("passages") ? 3 : undefined,
+    passages: params.has("passages") ? 3 : params.get("cites") ? 1 : undefined,
     candidates: params.has("deep") ? MAX_CANDIDATES : CANDIDATES,
     sort: params.get("order") ? { [date]: params.get("order") } : undefined,
     at: params.has("at") ? commitsOf(params) : undefined,

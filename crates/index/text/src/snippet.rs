@@ -30,6 +30,8 @@ use crate::{
 const WORDS: u32 = 48;
 /// The most words shown before the first match.
 const LEAD_WORDS: u32 = 12;
+/// The most that are shown before a citation, and the least unless its paragraph has fewer.
+const CITING_LEAD_WORDS: [u32; 2] = [70, 16];
 /// A snippet grows to this many words if it then shows more of what the query requires.
 const STRETCHED_WORDS: u32 = 80;
 /// The parts of a query share this many matches, and each keeps its earliest. It bounds them to 4 MB.
@@ -71,11 +73,18 @@ struct Extent {
     within: Range<u32>,
     /// It takes up to this many more words at each end, if it then ends at a space and not inside `well-settled`.
     slack: u32,
+    /// It begins with the sentence that its first match is cited for.
+    is_citing: bool,
 }
 
 impl Extent {
     fn of(words: u32) -> Self {
-        Self { words, within: 0..u32::MAX, slack: 0 }
+        Self { words, within: 0..u32::MAX, slack: 0, is_citing: false }
+    }
+
+    fn for_query(query: &Query) -> Self {
+        let is_citing = query.quotes_citations;
+        Self { is_citing, ..Self::of(if is_citing { WORDS / 2 } else { WORDS }) }
     }
 }
 
@@ -136,7 +145,7 @@ impl<'q> Snippets<'q> {
         })?;
         matches.sort_by_key(|found| found.span);
         let best = window(query, &matches, &weights).map(|(_, span)| span);
-        let Cut { mut snippet, words: shown, .. } = cut(text, scan, &matches, best, Extent::of(WORDS));
+        let Cut { mut snippet, words: shown, .. } = cut(text, scan, &matches, best, Extent::for_query(query));
         if query.passages > 0 {
             snippet.passages =
                 Some(passages::best(query, (text, citations), scan, (&matches, &weights), stop)?);
@@ -150,9 +159,14 @@ impl<'q> Snippets<'q> {
 }
 
 /// The positions of every word that a passage around the window may show, and of every match that it may show part of.
-fn nearby_positions(window: Option<Span>, matches: &[Match], words: u32, slack: u32) -> Range<u32> {
+fn nearby_positions(
+    window: Option<Span>,
+    matches: &[Match],
+    (lead, words): (u32, u32),
+    slack: u32,
+) -> Range<u32> {
     let Span { first, last } = window.unwrap_or(Span { first: 0, last: 0 });
-    let shown = first.saturating_sub(LEAD_WORDS + slack)..(last + 1).max(first + words) + slack;
+    let shown = first.saturating_sub(lead + slack)..(last + 1).max(first + words) + slack;
     let spans = matches.iter().map(|found| found.span);
     let touching = spans.filter(|span| span.last >= shown.start && span.first < shown.end);
     touching.fold(shown.clone(), |all, span| all.start.min(span.first)..all.end.max(span.last + 1))
@@ -174,22 +188,27 @@ fn cut(
     scan: &mut Scan<'_>,
     matches: &[Match],
     window: Option<Span>,
-    Extent { words, within, slack }: Extent,
+    Extent { words, within, slack, is_citing }: Extent,
 ) -> Cut {
-    let nearby = nearby_positions(window, matches, words, slack);
+    let [lead, least_lead] = if is_citing { CITING_LEAD_WORDS } else { [LEAD_WORDS, 0] };
+    let nearby = nearby_positions(window, matches, (lead, words), slack);
     let offsets = scan.offsets(text, nearby.clone());
     let Some(last_offsets) = offsets.last() else { return Default::default() };
     let offsets_of = |position: u32| *offsets.get((position - nearby.start) as usize).unwrap_or(last_offsets);
     let (first, last) = match window {
         Some(window) => {
-            let earliest = window.first.saturating_sub(LEAD_WORDS).max(within.start);
-            let starts = scan.marked(Mark::Sentence);
-            let sentence = starts[..starts.partition_point(|&start| start <= window.first)].last();
-            let mut first = sentence.map_or(earliest, |&start| start.max(earliest));
+            let mut last_start = |mark, until: u32| {
+                let starts = scan.marked(mark);
+                starts[..starts.partition_point(|&start| start <= until)].last().copied().unwrap_or(0)
+            };
+            let paragraph = if is_citing { last_start(Mark::Paragraph, window.first) } else { 0 };
+            let sentence = last_start(Mark::Sentence, window.first.saturating_sub(least_lead));
+            let mut first = sentence.max(paragraph).max(window.first.saturating_sub(lead)).max(within.start);
             while offsets_of(window.first).0 - offsets_of(first).0 > MAX_BYTES / 2 {
                 first += 1;
             }
-            (first, window.last.max(first + words - 1).min(within.end - 1))
+            let counted_from = if is_citing { window.first } else { first };
+            (first, window.last.max(counted_from + words - 1).min(within.end - 1))
         }
         None => (0, words - 1),
     };

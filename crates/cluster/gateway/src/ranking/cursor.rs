@@ -20,6 +20,7 @@ pub struct Place {
 }
 
 /// Writes and reads the cursors of one listing.
+#[derive(Clone)]
 pub struct Cursors {
     listing: blake3::Hash,
     version: u8,

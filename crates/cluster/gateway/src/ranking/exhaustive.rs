@@ -16,6 +16,7 @@ use crate::error::check_at_most;
 const MAX_FACETS: usize = 16;
 const MAX_FACET_VALUES: usize = 1000;
 
+#[derive(Clone)]
 pub struct Exhaustive {
     pub total: bool,
     pub folded: bool,
@@ -52,7 +53,8 @@ impl Exhaustive {
             return Err(ApiError::invalid("`folded` needs `collapse`"));
         }
         if lists_by_filter || since.is_some() {
-            let is_ranked = !lists_by_filter && request.ranking == Some(Ranking::Legal);
+            let is_ranked =
+                request.cites.is_some() || (!lists_by_filter && request.ranking == Some(Ranking::Legal));
             let order = if is_ranked { PageWanted::BEST_FIRST } else { PageWanted::ORDER_OF_IDS };
             request.sort.get_or_insert_with(|| [(order.into(), Direction::Asc)].into());
         }

@@ -33,6 +33,7 @@ const LIKENESS_OF_THE_NAME: f32 = 0.8;
 const LIKENESS_BEHIND_THE_BEST: f32 = 0.25;
 
 /// A search's text, as the keyword stage and the legal ranking take it.
+#[derive(Clone)]
 pub struct Reading {
     pub query: Arc<Query>,
     /// If the search asks for the legal ranking, and has words to rank by.
@@ -64,7 +65,7 @@ impl Reading {
 }
 
 /// What the legal ranking reads in a search's text.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Legal {
     /// Finds one of the query's citations.
     pub cited: Option<Arc<Query>>,

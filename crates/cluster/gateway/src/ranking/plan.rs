@@ -4,9 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use tidemark_api::{ApiError, Ranking, SearchRequest, Syntax, Warning, WarningCode};
 use tidemark_core::{
-    Condition, Filter,
+    Condition, DocKey, Filter,
     limits::{
-        MAX_CANDIDATES, MAX_HITS, MAX_PASSAGES, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING,
+        MAX_CANDIDATES, MAX_HITS, MAX_ID_BYTES, MAX_PASSAGES, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS,
+        MAX_TOLERATED_MISSING,
     },
 };
 use tidemark_text::{Ampersand, FieldQuery, Fielded, Manner, Query, QueryError, unclear_ampersand};
@@ -25,6 +26,7 @@ use crate::{error::check_at_most, view::Wanted};
 /// A filter is sent to every partition.
 const MAX_FILTER_BYTES: usize = 1 << 20;
 
+#[derive(Clone)]
 pub struct Plan {
     pub wanted: Wanted,
     pub query: Option<Arc<Query>>,
@@ -51,6 +53,10 @@ pub struct Plan {
     /// Where an earlier page ended.
     pub resume: Option<Place>,
     pub exhaustive: Option<Box<Exhaustive>>,
+    /// The filings that the search begins from. Only an attempt can read them, and it then completes a copy of the plan.
+    pub cites: Option<DocKey>,
+    pub like: Option<DocKey>,
+    pub keyword_only: bool,
 }
 
 fn check_range(name: &str, value: u64, limit: u64) -> Result<u64, ApiError> {
@@ -168,8 +174,32 @@ fn first_excluded(condition: &Condition) -> Option<&str> {
     filter.0.first().map(|(field, _)| field.as_str())
 }
 
+/// The keys of `cites` and `like`.
+fn filings_to_begin_from(request: &SearchRequest) -> Result<[Option<DocKey>; 2], ApiError> {
+    let SearchRequest { text, vector, tokens, like, cites, .. } = request;
+    if like.is_some() && (text.is_some() || vector.is_some() || tokens.is_some()) {
+        return Err(ApiError::invalid(
+            "`like` takes the place of `text`, `vector` and `tokens`; narrow it with `filter`",
+        ));
+    }
+    if like.is_some() && (wordless::covers_every_match(request) || request.folded) {
+        return Err(ApiError::invalid(
+            "`like` ranks filings, and none is a match or no match; leave out `total`, `facets`, `folded`, `sort` and `since`",
+        ));
+    }
+    let key =
+        |name, id: &String| check_at_most(name, id.len(), MAX_ID_BYTES, "bytes").map(|()| DocKey::of(id));
+    Ok([
+        cites.as_ref().map(|id| key("`cites`", id)).transpose()?,
+        like.as_ref().map(|id| key("`like`", id)).transpose()?,
+    ])
+}
+
 impl Plan {
     pub fn new(mut request: SearchRequest, settings: &Settings, cluster: u128) -> Result<Self, ApiError> {
+        let [cites, like] = filings_to_begin_from(&request)?;
+        // The legal ranking adds the cases that a text names, whatever they cite.
+        request.ranking = request.ranking.filter(|_| cites.or(like).is_none());
         let fielded = request.text.as_deref().map(|text| split_fields(text, request.syntax));
         let fielded = fielded.transpose()?.flatten();
         if let Some(fielded) = &fielded {
@@ -189,7 +219,7 @@ impl Plan {
                 "`tolerate_missing` is {tolerated}; the limit is {MAX_TOLERATED_MISSING}"
             ))
         })?;
-        let SearchRequest { same_revision, exact, plurals, .. } = request;
+        let SearchRequest { same_revision, exact, plurals, keyword_only, .. } = request;
         let passages =
             request.passages.map(|count| check_range("passages", count, MAX_PASSAGES.into())).transpose()?;
         let shows_snippets = request.snippets || request.elsewhere;
@@ -233,8 +263,19 @@ impl Plan {
         let is_ranked = is_legal && !query.as_ref().is_some_and(Query::only_excludes);
         let mut reading = query.map(|query| Reading::new(text, syntax, query, manner, is_ranked));
         let as_written = reading.as_ref().map(|reading| reading.query.clone());
-        let listing =
-            (&as_written, fields, &filter, order, same_revision, is_legal, plurals, since, &collapse);
+        let listing = (
+            &as_written,
+            fields,
+            &filter,
+            order,
+            same_revision,
+            is_legal,
+            plurals,
+            since,
+            &collapse,
+            cites,
+            like.map(|key| (key, keyword_only)),
+        );
         let cursors_if = |is_meant: bool| Cursors::of_search(cluster, &(&listing, is_meant));
         let mut cursors = cursors_if(false);
         // A list goes on as it began, whichever of its pages are counted.
@@ -311,6 +352,9 @@ impl Plan {
             cursors,
             resume,
             exhaustive,
+            cites,
+            like,
+            keyword_only,
         })
     }
 

@@ -20,19 +20,26 @@ fn asks_for_everything(text: &str) -> bool {
     text.chars().all(|character| character == '*' || character.is_whitespace())
 }
 
-fn covers_every_match(request: &SearchRequest) -> bool {
+pub fn covers_every_match(request: &SearchRequest) -> bool {
     request.total || request.facets.is_some() || request.sort.is_some() || request.since.is_some()
 }
 
 /// Whether the hits are all the documents that pass the filter, with nothing to rank them by.
 pub fn lists_by_filter(request: &SearchRequest, fielded: Option<&Fielded>) -> Result<bool, ApiError> {
-    if request.vector.is_some() || !request.text.as_deref().is_none_or(|text| ranks_nothing(text, fielded)) {
+    if request.vector.is_some()
+        || request.like.is_some()
+        || !request.text.as_deref().is_none_or(|text| ranks_nothing(text, fielded))
+    {
         return Ok(false);
     }
     // An empty search box with nothing else set does not list the whole cluster.
     let has_filter =
         request.filter.as_ref().is_some_and(|filter| request.text.is_none() || !filter.0.0.is_empty());
-    let lists = has_filter || fielded.is_some() || covers_every_match(request) || request.cursor.is_some();
+    let lists = has_filter
+        || request.cites.is_some()
+        || fielded.is_some()
+        || covers_every_match(request)
+        || request.cursor.is_some();
     if !lists && request.text.is_none() {
         Err(ApiError::invalid("a search needs `text` or `vector`, or a `filter` to list what it matches"))
     } else if lists && request.tokens.is_some() && request.sort.is_none() && request.since.is_none() {

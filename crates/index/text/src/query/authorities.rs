@@ -161,7 +161,16 @@ impl Query {
             .filter(|(_, term)| term.group.is_none() && term.repeats > 0);
         let (kept, terms): (Vec<_>, _) = words.unzip();
         let forms = self.forms.iter().filter_map(|form| form.among(&kept)).collect();
-        let mut all = Self { terms, forms, ..Self::default() };
+        Self { terms, forms, ..Self::default() }.requiring_citation(written)
+    }
+
+    /// Finds the texts that match this query and have one of these citations, which add to the score.
+    pub fn and_citing(&self, written: &[&str]) -> Self {
+        self.clone().binding().requiring_citation(written).unwrap_or_default()
+    }
+
+    fn requiring_citation(self, written: &[&str]) -> Option<Self> {
+        let mut all = self;
         let mut patterns = Vec::new();
         for citation in written.iter().take(MOST_LOOKED_UP) {
             let Ok(mut one) = Self::parse(citation, Syntax::Legal) else { continue };

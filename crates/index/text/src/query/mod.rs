@@ -127,6 +127,7 @@ pub struct Query {
     pub(crate) passages: u8,
     pub(crate) citation_field: Option<String>,
     pub(crate) quotes_elsewhere: bool,
+    pub(crate) quotes_citations: bool,
 }
 
 impl Query {

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cut, Extent, MAX_BYTES, MAX_MATCHES, Match, Snippet, WORDS, cut,
+    Cut, Extent, MAX_BYTES, MAX_MATCHES, Match, Snippet, cut,
     elsewhere::required,
     endnotes::Endnotes,
     parts::{Part, Parts},
@@ -37,6 +37,18 @@ impl Query {
     /// The same query, with snippets that have up to `count` [`super::Snippet::passages`].
     pub fn quoting_passages(mut self, count: u8) -> Self {
         self.passages = count;
+        self
+    }
+
+    /// The same query, with the snippets and passages that `other` asks for.
+    pub fn quoting_as(mut self, other: &Self) -> Self {
+        (self.passages, self.quotes_elsewhere) = (other.passages, other.quotes_elsewhere);
+        self
+    }
+
+    /// The same query, with snippets and passages that show what their citations are cited for, which comes before them.
+    pub fn quoting_citations(mut self) -> Self {
+        self.quotes_citations = true;
         self
     }
 
@@ -72,7 +84,7 @@ pub(super) fn best<E>(
         && let Some((_, span, words)) = take_next(query, &mut stretches, &unshown)
     {
         stop()?;
-        let extent = Extent { words: WORDS, within: words.clone(), slack: SLACK_WORDS };
+        let extent = Extent { within: words.clone(), slack: SLACK_WORDS, ..Extent::for_query(query) };
         let mut made = cut(text, scan, matches, span, extent);
         made.end_on_a_whole_word(text, scan);
         if let Some(span) = span {

@@ -30,8 +30,14 @@ const FIELD_CHARACTERS: usize = 100;
 #[derive(clap::Args)]
 pub struct Args {
     /// A question, or terms and connectors: '"probable cause" /s warrant!'. Leave it out to list what a filter matches
-    #[arg(required_unless_present_any = ["conditions", "filter", "except", "has", "lacks", "total", "facets", "sort", "since", "follow", "bookmark"])]
+    #[arg(required_unless_present_any = ["cites", "like", "conditions", "filter", "except", "has", "lacks", "total", "facets", "sort", "since", "follow", "bookmark"])]
     text: Vec<String>,
+    /// Only the filings that cite the one with this id, each with its citing sentence
+    #[arg(long, value_name = "ID")]
+    cites: Option<String>,
+    /// In place of a text: the filings that are like the one with this id
+    #[arg(long, value_name = "ID", conflicts_with = "text")]
+    like: Option<String>,
     #[command(flatten)]
     filter: FilterArgs,
     #[command(flatten)]
@@ -113,6 +119,8 @@ pub async fn run(args: Args) -> Result<()> {
     let request = SearchRequest {
         text: (!args.text.is_empty()).then(|| args.text.join(" ")),
         filter: Some(args.search_filter.added_to(args.filter.filter())),
+        cites: args.cites,
+        like: args.like,
         limit: args.limit,
         candidates: args.candidates,
         syntax: args.plain.then_some(Syntax::Plain),

@@ -34,6 +34,7 @@ mod no_trace;
 mod promises;
 mod ranking;
 mod receipts;
+mod related;
 mod replays;
 mod restart;
 mod retention;

@@ -6,6 +6,7 @@ mod collapse;
 mod exhaustive;
 mod legal;
 mod legal_lists;
+mod related;
 mod roles;
 mod signature;
 mod since;
@@ -132,6 +133,7 @@ impl Gateway {
             .pinned(&plan.wanted, |pin| async move {
                 let attempt = Attempt { plan, first_seals, pin, shards, views, metrics };
                 match &plan.exhaustive {
+                    _ if plan.cites.or(plan.like).is_some() => Box::pin(attempt.run_related()).await,
                     None => attempt.run().await,
                     Some(wanted) => Box::pin(attempt.run_exhaustive(wanted)).await,
                 }
