@@ -114,10 +114,10 @@ class Report {
     const nodesOf = (done, until) => {
       const nodes = [];
       while (all.length && all[0].start < until) {
-        const { start, end, about } = all.shift();
+        const { start, end, about, source } = all.shift();
         const [tone, ...words] = about;
         const [from, to] = [Math.max(start, done), Math.max(done, Math.min(end, until))];
-        nodes.push(this.#draft.slice(done, from), element("span", { className: `finding ${tone}`, tabIndex: -1 }, ...nodesOf(from, to), element("small", {}, ...words)));
+        nodes.push(this.#draft.slice(done, from), element("span", { className: `finding ${tone}`, title: source ? `The case has: ${source.text}` : "" }, ...nodesOf(from, to), element("small", {}, ...words)));
         done = to;
       }
       return [...nodes, this.#draft.slice(done, until)];

@@ -59,6 +59,8 @@ enum Command {
     Search(client::search::Args),
     /// Check a draft's case citations, with their names, quotations and pages
     CheckBrief(client::check_brief::Args),
+    /// Let an agent search, read and check briefs, by the Model Context Protocol on standard input and output
+    Mcp(client::mcp::Args),
     /// Show or change which fields are searchable, and which have a case's title, citations and date
     Fields(client::fields::Args),
     /// Show the answer to a search or a check again from its receipt, less what is sealed or withheld
@@ -149,6 +151,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Import(args) => client::import::run(args).await,
         Command::Search(args) => client::search::run(args).await,
         Command::CheckBrief(args) => client::check_brief::run(args).await,
+        Command::Mcp(args) => client::mcp::run(args).await,
         Command::Fields(args) => client::fields::run(args).await,
         Command::Receipt(args) => client::receipt::run(args).await,
         Command::Seal(args) => client::seal::run(args).await,

@@ -13,6 +13,7 @@ pub mod import;
 mod level;
 mod listed;
 pub mod lost_batches;
+pub mod mcp;
 pub mod open;
 pub mod output;
 pub mod receipt;
