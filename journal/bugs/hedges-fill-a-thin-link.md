@@ -12,3 +12,11 @@ Its heartbeats then came late, so it also asked every voter for a barrier four t
 **Test.** `thin_links::a_restarted_shard_gets_many_batches_from_five_log_nodes`.
 
 **Cost.** If two of a batch's holders are silent, the third is asked 80 ms later.
+
+## It came back
+
+In 0.6.0 the three indexes began to fetch at the same moment. The first 8 KB of any reply took 131 ms, so at 80 ms nothing was arriving yet, and the shard asked again: 13 calls, and 332 KB in 7.9 s with more on the way.
+A request can't be taken back once its reply is in the socket, and the heartbeats waited behind those copies.
+
+No timer can tell a thin link from a dead peer. So a late fetch first makes an empty call to every log node, and asks for a second copy only if one of those is answered while the first reply has still not begun.
+That adds one round trip to a fetch from a failed node. The test is unchanged.

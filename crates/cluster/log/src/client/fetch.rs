@@ -3,7 +3,7 @@
 use std::{borrow::Borrow, collections::BTreeMap};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use tidemark_core::{
     Commit, Index, SLOTS, SlotRange,
     record::{BatchId, BatchRef, Changes, Record},
@@ -19,7 +19,7 @@ use super::{
     LogClient,
     peers::{RETRY_PAUSE, patience},
 };
-use crate::store::REPLY_BYTES;
+use crate::{placement, store::REPLY_BYTES};
 
 /// Keeps a request to 64 KiB.
 pub(super) const MAX_CALL_BATCHES: usize = 4096;
@@ -129,20 +129,28 @@ impl LogClient {
     ) -> Instant {
         let allowed = deadline.saturating_duration_since(Instant::now());
         let suspects = &self.indexes[index].slow_for_batches;
-        let mut calls = FuturesUnordered::new();
+        let (mut calls, mut probe, mut is_link_free) = (FuturesUnordered::new(), None, false);
         while wanted.iter().any(|batch| batch.found.is_none()) {
             let now = Instant::now();
             let mut owing =
                 wanted.iter().filter(|batch| batch.found.is_none()).flat_map(|batch| &batch.asked);
-            let is_arriving = wanted.iter().any(|batch| batch.awaited.as_ref().is_some_and(|it| it.1 <= now))
-                && owing.any(|node| self.rpc.is_receiving(node, Link::Batches(index)));
-            for batch in wanted.iter_mut() {
-                if let Some((node, _)) = batch.awaited.take_if(|(_, overdue)| *overdue <= now) {
-                    // If the slow link is the node's, the next fetch avoids it. If it is ours, a second copy would only compete.
-                    suspects.add(&node);
-                    if is_arriving {
-                        batch.awaited = Some((node, now + patience(0)));
-                    }
+            let is_overdue = |batch: &Wanted<T>| batch.awaited.as_ref().is_some_and(|it| it.1 <= now);
+            let is_late = wanted.iter().any(is_overdue);
+            let is_arriving = is_late && owing.any(|node| self.rpc.is_receiving(node, Link::Batches(index)));
+            let may_ask_another = std::mem::take(&mut is_link_free);
+            if !is_late || is_arriving || may_ask_another {
+                probe = None;
+            } else if probe.is_none() {
+                probe = Some(Box::pin(self.round_trip(index, slots, deadline)));
+            }
+            for batch in wanted.iter_mut().filter(|batch| is_overdue(batch)) {
+                let (node, overdue) = batch.awaited.as_mut().expect("it is overdue");
+                // If the slow link is the node's, the next fetch avoids it. If it is ours, a second copy would only compete.
+                suspects.add(node);
+                if is_arriving {
+                    *overdue = now + patience(0);
+                } else if may_ask_another {
+                    batch.awaited = None;
                 }
             }
             for (node, places) in assign(wanted, &suspects.order(&self.map(), &self.salt), slots) {
@@ -153,13 +161,18 @@ impl LogClient {
                 calls.push(async move { (self.fetch(&node, request, read, deadline).await, node, places) });
             }
             let overdue = wanted.iter().filter_map(|batch| Some(batch.awaited.as_ref()?.1)).min();
+            let next_look = if probe.is_some() { Some(now + patience(0)) } else { overdue };
             let (reply, node, places) = tokio::select! {
                 biased;
                 finished = calls.next() => match finished {
                     Some(finished) => finished,
                     None => break,
                 },
-                () = sleep_until(overdue.unwrap_or(deadline)), if overdue.is_some() => continue,
+                Some(()) = OptionFuture::from(probe.as_mut()) => {
+                    is_link_free = true;
+                    continue;
+                }
+                () = sleep_until(next_look.unwrap_or(deadline)), if next_look.is_some() => continue,
             };
             let answered = reply.as_ref().map_or(places.len(), |parts| parts.len().max(1));
             let mut parts = reply.inspect_err(|_| suspects.add(&node)).unwrap_or_default().into_iter();
@@ -175,6 +188,15 @@ impl LogClient {
             }
         }
         deadline
+    }
+
+    /// Ends once any log node has answered a call for no batches, or none will. If this node's own link is what holds up
+    /// an earlier reply, that reply's first bytes come before this one. Asking for a second copy could not be taken back.
+    async fn round_trip(&self, index: Index, slots: SlotRange, deadline: Instant) {
+        let (map, request) = (self.map(), FetchBatches { index, batches: Vec::new(), slots, commits: None });
+        let calls = placement::log_nodes(&map).map(|node| self.transfer(&node.address, &request, deadline));
+        let mut replies = FuturesUnordered::from_iter(calls);
+        while replies.next().await.is_some_and(|reply| reply.is_err()) {}
     }
 
     pub(super) async fn fetch<T: Send + 'static>(

@@ -69,7 +69,6 @@ async fn a_restarted_shard_gets_the_deletes_that_it_missed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "catching up took over twice the link's time")]
 async fn a_restarted_shard_gets_many_batches_from_five_log_nodes() {
     let (cluster, client) =
         loaded(Shape { voters: 5, partitions: 1, replicas: 2, gateways: 1, ..Shape::default() }).await;
