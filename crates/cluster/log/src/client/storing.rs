@@ -2,15 +2,15 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use tidemark_core::record::BatchId;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use tidemark_core::{Index, record::BatchId};
 use tidemark_map::Redundancy;
 use tidemark_wire::{
     Address, Refusal,
-    log::StoreBatch,
+    log::{SequencerStatus, StoreBatch},
     map::{ClusterMap, Member, NodeState},
 };
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{
     LogClient, LogError,
@@ -24,6 +24,12 @@ const LAST_COPY_GRACE: Duration = Duration::from_secs(1);
 
 /// The nodes that may be working on one batch. When all disks are slow, asking more would only slow them further.
 const MAX_ASKED: usize = placement::COPIES + 2;
+
+/// A full log keeps no slack, so it reaches back only to the replicas' last checkpoints.
+const USUAL_BACKLOG_MS: u64 = 10_000;
+
+/// Log nodes have removed their files this long after a trim.
+const TRIMMING_PAUSE: Duration = Duration::from_millis(750);
 
 /// Where each log node stands with one batch. A node that is in none of the lists can't take the batch.
 struct Targets<'a> {
@@ -192,6 +198,32 @@ impl LogClient {
             unfinished.iter().for_each(|node| client.indexes[index].slow_for_batches.add(node));
         });
         Ok((targets.synced.iter().map(|node| node.address.clone()).collect(), pending))
+    }
+
+    /// Waits if a full log is about to free `bytes`, as when a replica has just returned. Returns whether it has freed any.
+    pub(super) async fn await_trimming(&self, bytes: u64, deadline: Instant) -> bool {
+        let can_be_trimmed = || {
+            let map = self.map();
+            let ready = |partition| map.replicas(partition).filter(|it| it.state == NodeState::Ready).count();
+            (0..map.settings.partitions).all(|partition| ready(partition) >= map.settings.copies_needed())
+        };
+        let is_overdue =
+            |log: &&SequencerStatus| log.saved.time.millis_since(log.kept.since) > USUAL_BACKLOG_MS;
+        let mut before = 0;
+        while can_be_trimmed() && Instant::now() + 2 * TRIMMING_PAUSE < deadline {
+            let logs = Index::ALL.map(|index| self.status(index, Instant::now() + TRIMMING_PAUSE));
+            let Ok(logs) = try_join_all(logs).await else { break };
+            let overdue_bytes = logs.iter().filter(is_overdue).map(|log| log.backlog_bytes).sum();
+            let has_freed = overdue_bytes < std::mem::replace(&mut before, overdue_bytes);
+            if !has_freed && overdue_bytes < bytes {
+                break;
+            }
+            sleep(TRIMMING_PAUSE).await;
+            if has_freed {
+                return true;
+            }
+        }
+        false
     }
 
     async fn store_on(

@@ -96,7 +96,17 @@ impl LogClient {
             })?;
             let bytes = batch.len() as u32;
             let request = StoreBatch { index, batch };
-            let storing = self.store(request.clone(), id, deadline);
+            // A batch with seals is refused at once, so that those can be sent alone.
+            let may_wait = write.deletes.is_empty() && write.screening.facts.is_empty();
+            let storing = async {
+                loop {
+                    match self.store(request.clone(), id, deadline).await {
+                        Err(LogError::DiskFull)
+                            if may_wait && self.await_trimming(bytes.into(), deadline).await => {}
+                        stored => return stored,
+                    }
+                }
+            };
             let (synced, pending) = warn_if_slow("store a batch", index, storing).await?;
             finished("store");
             deadline = deadline.max(Instant::now() + LEAST_TIME_TO_ORDER);

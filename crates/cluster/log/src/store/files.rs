@@ -18,6 +18,9 @@ use crate::archive::Archive;
 
 /// Space is freed a file at a time; this is a second or two of writes.
 const FILE_BYTES: u64 = 32 << 20;
+/// On a small disk, files are smaller. One batch keeps its whole file, and one that was stored but never ordered, as when
+/// the other nodes were full, does so for minutes.
+const LEAST_FILES_ON_DISK: u64 = 64;
 
 /// Only so many of the newest files stay in the system's cache, for shards that are a few seconds behind. The others
 /// are seldom read, and would push out the files of a shard on the same machine.
@@ -205,14 +208,16 @@ impl Appender {
 
     fn try_append(&mut self, batches: &[&[u8]]) -> io::Result<(u64, u64)> {
         let bytes: u64 = batches.iter().map(|batch| batch.len() as u64).sum();
-        if bytes > self.folder.room()? {
-            self.folder.archive.give_way(bytes + reserve_bytes(self.folder.disk.space()?));
+        let space = self.folder.disk.space()?;
+        if bytes + reserve_bytes(space) > space.free_bytes {
+            self.folder.archive.give_way(bytes + reserve_bytes(space));
             if bytes > self.folder.room()? {
                 return Err(io::ErrorKind::StorageFull.into());
             }
         }
         self.cut_failed_group()?;
-        let mut open = match self.open.take().filter(|open| open.bytes < FILE_BYTES) {
+        let file_bytes = FILE_BYTES.min(space.total_bytes / LEAST_FILES_ON_DISK);
+        let mut open = match self.open.take().filter(|open| open.bytes < file_bytes) {
             Some(open) => open,
             None => self.create()?,
         };

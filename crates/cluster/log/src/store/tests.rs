@@ -231,3 +231,19 @@ async fn a_file_whose_removal_failed_goes_once_the_disk_works() {
         assert!(!store.has_released_files().unwrap(), "{changes:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_was_never_ordered_keeps_little_of_a_small_disk() {
+    let bed = Testbed::new(1);
+    let (store, disk) = (open(&bed).await, bed.disk(NODE));
+    disk.set_capacity(1 << 20);
+    let mut stored = 0;
+    while store.store(batch(stored, 1000)).await.is_ok() {
+        stored += 1;
+    }
+    assert!(disk.used_bytes() > 800 << 10);
+    store.release((0..stored - 1).map(id));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(disk.used_bytes() < 32 << 10, "{} bytes stay", disk.used_bytes());
+    assert_eq!(whole(&store, stored - 1).await, Some(batch(stored - 1, 1000)));
+}

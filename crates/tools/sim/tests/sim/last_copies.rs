@@ -872,7 +872,6 @@ async fn an_erasure_waits_for_a_spare_that_has_nothing_but_its_handover() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the log stays full")]
 async fn a_handover_that_finds_the_log_full_outlives_the_witnesss_files_and_a_power_cut() {
     let story = with_a_full_log().await;
     let Story { cluster, client, witness, .. } = &story;
