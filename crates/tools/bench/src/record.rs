@@ -58,9 +58,8 @@ pub struct Run {
     pub plan: Plan,
     pub token_bits: TokenBits,
     pub batches: PerIndex<Vec<Batch>>,
+    /// Of each part, in order.
     pub searches: Vec<Searches>,
-    /// The most that the parts' clocks can have differed by, if their writes show it.
-    pub clock_difference: Option<Seconds>,
     pub snapshots: Vec<Snapshot>,
     pub mass_seals: Vec<MassSeal>,
 }
@@ -68,15 +67,12 @@ pub struct Run {
 impl Run {
     pub fn new(plan: Plan) -> Self {
         let (batches, searches, snapshots, mass_seals) = Default::default();
-        Self {
-            plan,
-            batches,
-            searches,
-            snapshots,
-            mass_seals,
-            clock_difference: None,
-            token_bits: TokenBits::default(),
-        }
+        Self { plan, batches, searches, snapshots, mass_seals, token_bits: TokenBits::default() }
+    }
+
+    /// The part that sent a batch, counted from 0. Writers are dealt out in turn, by [`Part::share`].
+    pub fn part_of(&self, batch: &Batch) -> usize {
+        (batch.first.0 % self.plan.traffic.writers) as usize % self.searches.len()
     }
 
     /// The searches of each measured second, over all the parts.
@@ -91,11 +87,7 @@ impl Run {
         let plan = records.first().context("there are no records")?.plan.clone();
         let count = records[0].part.count;
         ensure!(records.len() == count as usize, "the run had {count} parts, not {}", records.len());
-        let mut run = Self {
-            clock_difference: clock_difference(&records),
-            token_bits: records[0].token_bits,
-            ..Self::new(plan)
-        };
+        let mut run = Self { token_bits: records[0].token_bits, ..Self::new(plan) };
         for (number, mut record) in (1..).zip(records) {
             ensure!(record.part == Part { number, count }, "part {number}/{count} is missing");
             ensure!(record.plan == run.plan, "part {number} had other options or another start than part 1");
@@ -108,29 +100,6 @@ impl Run {
         }
         Ok(run)
     }
-}
-
-/// A batch is stamped between its sending and its answer, which bounds the lead of its writer's clock over the
-/// cluster's. The cluster's clock may itself be set, so only batches of one index and one second are compared.
-fn clock_difference(records: &[Record]) -> Option<Seconds> {
-    let mut leads = BTreeMap::<_, BTreeMap<u32, (Seconds, Seconds)>>::new();
-    for record in records {
-        for (index, batches) in record.batches.iter() {
-            for batch in batches {
-                let parts = leads.entry((index, batch.commit_time as i64)).or_default();
-                let (least, most) = parts.entry(record.part.number).or_insert((f64::MIN, f64::MAX));
-                *least = least.max(batch.sent - batch.commit_time);
-                *most = most.min(batch.acknowledged - batch.commit_time);
-            }
-        }
-    }
-    let complete = leads.values().filter(|parts| parts.len() == records.len());
-    let spread = |parts: &BTreeMap<u32, (Seconds, Seconds)>| {
-        let (least, most) =
-            parts.values().fold((f64::MAX, f64::MIN), |all, it| (all.0.min(it.0), all.1.max(it.1)));
-        most - least
-    };
-    complete.map(spread).reduce(f64::min)
 }
 
 /// One batch of a mass seal: the near-duplicates after the last batch's, through this one.

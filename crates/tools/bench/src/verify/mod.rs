@@ -4,6 +4,7 @@
 mod answers;
 mod bm25;
 mod brute_force;
+mod clocks;
 mod history;
 mod reading;
 mod staleness;

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tidemark_core::{Commit, Index, PerIndex};
 use tidemark_workload::Block;
 
-use super::history::History;
+use super::{clocks::Clocks, history::History};
 use crate::{
     latency::{Latency, Summary},
     plan::{STALENESS_LIMIT_MS, Seconds},
@@ -18,8 +18,6 @@ use crate::{
 
 /// Times are reported in whole milliseconds.
 const ROUNDING: Seconds = 0.002;
-/// The parts of a split run compare times from different machines. This is taken where their writes show nothing.
-const CLOCK_DIFFERENCE: Seconds = 0.05;
 /// A watermark trails its source by a writer's tick and a commit, so a refusal this close to the limit is fair.
 const REFUSAL_MARGIN: Seconds = 1.0;
 
@@ -38,8 +36,8 @@ pub struct Staleness {
 /// One index's batches, in the orders that the checks search them in.
 struct Deliveries<'a> {
     by_writer: Vec<Vec<&'a Batch>>,
-    /// Times of acknowledgement, each with the highest commit acknowledged by then. Every batch has a delete.
-    deletes: Vec<(Seconds, Commit)>,
+    /// For each part, times of acknowledgement, each with its highest commit by then. Every batch has a delete.
+    deletes: Vec<Vec<(Seconds, Commit)>>,
 }
 
 impl<'a> Deliveries<'a> {
@@ -47,12 +45,14 @@ impl<'a> Deliveries<'a> {
         let writers = run.plan.traffic.writers;
         let mut by_writer = vec![Vec::new(); writers as usize];
         run.batches[index].iter().for_each(|batch| by_writer[(batch.first.0 % writers) as usize].push(batch));
-        let mut deletes: Vec<_> = run.batches[index]
-            .iter()
-            .map(|batch| (batch.acknowledged, batch.first_possible_delete()))
-            .collect();
-        deletes.sort_by(|a, b| a.0.total_cmp(&b.0));
-        (1..deletes.len()).for_each(|place| deletes[place].1 = deletes[place].1.max(deletes[place - 1].1));
+        let mut deletes = vec![Vec::new(); run.searches.len()];
+        for batch in &run.batches[index] {
+            deletes[run.part_of(batch)].push((batch.acknowledged, batch.first_possible_delete()));
+        }
+        for part in &mut deletes {
+            part.sort_by(|a, b| a.0.total_cmp(&b.0));
+            (1..part.len()).for_each(|place| part[place].1 = part[place].1.max(part[place - 1].1));
+        }
         Self { by_writer, deletes }
     }
 
@@ -64,10 +64,13 @@ impl<'a> Deliveries<'a> {
             .filter_map(move |batches| batches.get(batches.partition_point(may_have)).copied())
     }
 
-    fn deletes_acknowledged_by(&self, time: Seconds) -> Commit {
-        self.deletes[..self.deletes.partition_point(|delete| delete.0 < time)]
-            .last()
-            .map_or(Commit::ZERO, |delete| delete.1)
+    /// `time` gives one moment by each part's clock.
+    fn deletes_acknowledged_by(&self, time: impl Fn(usize) -> Seconds) -> Commit {
+        let newest = self.deletes.iter().enumerate().filter_map(|(part, deletes)| {
+            let time = time(part);
+            deletes[..deletes.partition_point(|delete| delete.0 < time)].last()
+        });
+        newest.map(|delete| delete.1).max().unwrap_or(Commit::ZERO)
     }
 }
 
@@ -105,17 +108,24 @@ impl ProvenLead {
 
 pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Staleness {
     let plan = &run.plan;
-    let is_split = run.searches.len() > 1;
-    let slack = ROUNDING + if is_split { run.clock_difference.unwrap_or(CLOCK_DIFFERENCE) } else { 0.0 };
+    let clocks = Clocks::new(run);
     let deliveries = PerIndex::from_fn(|index| Deliveries::new(run, index));
     let lead = ProvenLead::new(run);
     let (mut staleness, mut overstated) = (Staleness::default(), Latency::default());
-    for observation in run.searches.iter().flat_map(|part| &part.observations) {
+    let parts = run.searches.iter().enumerate();
+    for (reader, observation) in
+        parts.flat_map(|(part, seen)| seen.observations.iter().map(move |it| (part, it)))
+    {
         let Observation { sent, received, stages, refused, paged } = observation;
-        let committed = stages.map(|stage| lead.convert(plan.time_of(stage.commit_time)));
+        // Other clocks' times, as the latest that the reader's can have shown then.
+        let of_commit = |time| lead.convert(time) + clocks.unproven_lead(reader, *sent);
+        let due = |batch: &Batch| {
+            plan.due(batch.first) + (sent - clocks.earliest(reader, *sent, run.part_of(batch)))
+        };
+        let committed = stages.map(|stage| of_commit(plan.time_of(stage.commit_time)));
         // Since when each view has been behind: at all, and as far as the cluster can know.
         let behind = PerIndex::from_fn(|index| {
-            let missing = deliveries[index].missing(stages[index].commit).map(|batch| plan.due(batch.first));
+            let missing = deliveries[index].missing(stages[index].commit).map(due);
             missing.fold(committed[index], f64::min)
         });
         let knowably_behind = PerIndex::from_fn(|index| {
@@ -123,10 +133,8 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
                 // The cluster learns of a writer from its first watermark.
                 let first = deliveries[index].by_writer[(batch.first.0 % plan.traffic.writers) as usize][0];
                 match plan.traffic.no_watermarks || stages[index].commit < first.commit {
-                    true => {
-                        missing_since(history, observation, index, batch).map(|since| lead.convert(since))
-                    }
-                    false => Some(plan.due(batch.first)),
+                    true => missing_since(history, observation, index, batch).map(of_commit),
+                    false => Some(due(batch)),
                 }
             };
             deliveries[index]
@@ -149,13 +157,14 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
         overstated.record(reported.values().copied().fold(0.0, f64::max) - (sent - oldest(knowably_behind)));
         for (index, stage) in stages.iter() {
             let lag = sent - knowably_behind[index];
-            if reported[index] + slack < lag {
+            if reported[index] + ROUNDING < lag {
                 violations.add(
                     "staleness is understated",
                     format!("{index} lagged {lag:.3} s at {sent:.3} s, but said {stage:?}"),
                 );
             }
-            let sealed = deliveries[index].deletes_acknowledged_by(sent - slack);
+            let sealed = deliveries[index]
+                .deletes_acknowledged_by(|part| clocks.earliest(reader, *sent, part) - ROUNDING);
             if stage.deletes_through < sealed {
                 violations.add(
                     "an acknowledged delete was not checked",
@@ -164,7 +173,7 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
             }
         }
     }
-    let clock_difference_ms = run.clock_difference.filter(|_| is_split).map(|seconds| seconds * 1000.0);
+    let clock_difference_ms = clocks.largest_difference().map(|seconds| seconds * 1000.0);
     Staleness { clock_difference_ms, overstated: overstated.summary(), ..staleness }
 }
 

@@ -441,3 +441,64 @@ fn the_parts_clocks_are_compared_as_their_writes_show() {
     };
     assert_eq!([violations(0.07, 0.005), violations(0.07, -0.01), violations(0.0, -0.01)], [0, 3, 3]);
 }
+
+/// Half an hour in which the second machine's clock gains 59 ms. A write takes 10 ms to its commit and 10 ms back.
+/// Returns the violations by kind, if at `time` a machine's search lacks the commit that another's writer saw `late` before.
+fn with_drift(time: f64, (reader, writer): (u32, u32), late: f64, understated: f64) -> Vec<String> {
+    let clock = |part: u32, time: f64| time + f64::from(part - 1) * 0.059 * time / 1800.0;
+    let lacking = Commit((2.0 * time) as u64 + u64::from(writer) - 1);
+    let record = |number: u32| {
+        let batch = |commit: u64| {
+            let (commit, first) = (Commit(commit), Block(100 + commit));
+            let stamped = commit_time(commit);
+            let (sent, acknowledged) = (clock(number, stamped - 0.01), clock(number, stamped + 0.01));
+            let (deletes_commit, usual) = (commit, MODEL.batches.dense[0].clone());
+            Batch {
+                first,
+                blocks: 1,
+                sent,
+                acknowledged,
+                commit,
+                commit_time: stamped,
+                deletes_commit,
+                ..usual
+            }
+        };
+        let batches =
+            PerIndex::from_fn(|_| Vec::from_iter((u64::from(number) + 1..3600).step_by(2).map(batch)));
+        let sent = commit_time(lacking) + 0.01 + late;
+        let lag_of = |part, commit: Commit| clock(part, sent) - MODEL.plan.due(Block(100 + commit.0));
+        let lag = lag_of(writer, lacking).max(lag_of(3 - writer, lacking.next()));
+        let before = Commits::from_fn(|_| Commit(lacking.0 - 1));
+        let stages = stages(View { at: before, seals: before }, (1000.0 * (lag - understated)).ceil() as u64);
+        let sent = clock(number, sent);
+        let observation = Observation { sent, received: sent, stages, refused: false, paged: false };
+        let searches = Searches {
+            observations: Vec::from_iter((number == reader).then_some(observation)),
+            ..Default::default()
+        };
+        let (mut plan, part) = (MODEL.plan.clone(), Part { number, count: 2 });
+        plan.traffic.seconds = 200;
+        let (token_bits, snapshots, mass_seals) = Default::default();
+        Record { version: 0, plan, token_bits, part, batches, searches, snapshots, mass_seals }
+    };
+    verify(&Run::merge(vec![record(1), record(2)]).unwrap()).violations.0.into_keys().collect()
+}
+
+#[test]
+fn clocks_that_drift_apart_neither_raise_a_false_alarm_nor_hide_a_fault() {
+    for time in [10.0, 900.0, 1790.0] {
+        for parts @ (reader, writer) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+            // Across machines, the writes leave 20 ms in doubt.
+            let fault = if reader == writer { 0.004 } else { 0.024 };
+            let case = format!("{parts:?} at {time}");
+            assert_eq!(with_drift(time, parts, -0.001, 0.0), [""; 0], "{case}");
+            assert_eq!(
+                with_drift(time, parts, fault, 0.0),
+                ["an acknowledged delete was not checked"],
+                "{case}"
+            );
+            assert_eq!(with_drift(time, parts, -0.001, 0.024), ["staleness is understated"], "{case}");
+        }
+    }
+}
