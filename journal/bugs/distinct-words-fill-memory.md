@@ -25,7 +25,7 @@ In another 100 million were, and it did not come back from a restart.
 So a gateway counts the text that it has saved and a partition has yet to apply. Gateways share a 64th of the smallest replica's memory, which as new words would take a quarter. Past that a batch waits 5 s, and then gets 429.
 `vocabulary::puts_wait_while_the_words_that_are_yet_to_be_applied_may_fill_a_shard` failed before.
 
-Shards now report their memory, which took protocol 10. Each gateway may always send one batch, and one that restarts forgets its count.
+Shards now report their memory, which took protocol 10. Each gateway may always send one batch. [Many writers, and restarts,](many-writers-abort-a-small-shard.md) needed more.
 
 ## What failed
 The shard was made to count the batches that wait in the log, at 50 times their size. But texts are compressed there, and these words took half a byte each.

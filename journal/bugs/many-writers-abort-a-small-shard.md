@@ -1,9 +1,17 @@
-# Many writers of new words abort a small shard
+# Many writers of new words aborted a small shard
 
 **Found by** a tester, a model, on e43ee5f9.
 
-**How it shows.** Sixteen writers of new words abort a shard whose data is limited to 2 GiB, and it aborts again at its restart. That happened in three runs of three. One writer, or 4 GiB, survived one run each.
+**How it showed.** Sixteen writers of new words aborted a shard whose data was limited to 2 GiB, and it aborted again at its restart. That happened in three runs of three. One writer, or 4 GiB, survived one run each.
 
-**Cause.** Not traced. From reading, batches that wait for [the backlog](distinct-words-fill-memory.md) don't ask again whether the vocabulary is full.
+**Causes.** A batch was tested against [the full vocabulary](distinct-words-fill-memory.md) when it arrived, and not after it had waited for its turn. A shard also said that it was full up to 200 ms after it had reported the commit that filled it.
+And a gateway that restarted forgot the text that it had saved, and set no bound for a partition that it had not heard from.
 
-**Open.** No fix was tried, and no test shows it.
+**Fix.** A waiting batch asks again, and a shard's report covers every commit that it names. Until the shards have applied what was saved before a gateway's first put, that gateway takes their waiting batches to hold 32 times their packed size.
+It takes a partition that it has not heard from to have 2 GiB.
+
+**Test.** `vocabulary::batches_that_have_waited_for_their_turn…` and `a_restarted_gateway_allows_for_the_words_that_it_had_saved`, in the simulation.
+
+**Cost.** A gateway that starts during a bulk load's lag holds its texts back for that lag.
+
+**What remains.** Each gateway may send one batch of any size, which as new words takes about 1 GB.

@@ -56,11 +56,10 @@ fn expired(index: Index, commit: Commit, oldest: Commit) -> ApiError {
     ApiError::about(ErrorCode::ViewExpired, fault, advice)
 }
 
-pub fn disks_full() -> ApiError {
-    overloaded(
-        "the cluster's disks are nearly full, so puts are refused and nothing was saved. Deletes alone are \
-         still taken. End holds or add space",
-    )
+pub fn disks_full(cause: &str) -> ApiError {
+    overloaded(format!(
+        "{cause}. So puts are refused, and nothing was saved. Deletes alone are still taken. End holds or add space"
+    ))
 }
 
 pub fn check_at_most(name: &str, value: usize, limit: usize, unit: &str) -> Result<(), ApiError> {
@@ -119,7 +118,7 @@ pub fn from_log(error: LogError) -> ApiError {
             | Rejection::TooManyRules { .. }
             | Rejection::TooManyPastSeals { .. }),
         ) => ApiError::too_large(rejection.to_string()),
-        LogError::DiskFull => disks_full(),
+        LogError::DiskFull => disks_full("the log nodes' disks are nearly full"),
         LogError::TooLarge { bytes } => {
             ApiError::too_large(format!("the batch takes {bytes} bytes once encoded; split it"))
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_core::{Commit, CommitStamp, Commits, Index, Partition, PerIndex, SlotRange};
 use tidemark_env::disk::is_unreadable;
 use tidemark_store::{Store, StoreError};
-use tidemark_wire::{Refusal, erasure::Goal, recovery::Lack, shard::Room};
+use tidemark_wire::{Refusal, erasure::Goal, recovery::Lack};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -14,6 +14,7 @@ use tokio::{
 use crate::{
     peers::{loans::Loans, parents::Parents, relay::Relay},
     rewriting::Swap,
+    room::Reading,
     upkeep::MAX_UNSAVED_BYTES,
 };
 
@@ -39,12 +40,11 @@ pub(crate) struct State {
     pub caught_up: bool,
     /// It has missed an erasure, or has yet to learn that it has not.
     pub owes_erasure: bool,
-    pub room: Room,
+    pub disk: Option<Reading>,
     /// The whole cluster's bytes in the batches that are sealed and not yet applied.
     pub waiting_bytes: PerIndex<u64>,
     /// Dense puts must wait for this replica's trainer.
     pub awaits_cells: bool,
-    pub is_vocabulary_full: bool,
     /// Applying pauses above this.
     pub max_unsaved_bytes: PerIndex<u64>,
     closed: bool,
@@ -99,11 +99,9 @@ impl Replica {
             lacks: PerIndex::default(),
             caught_up: false,
             owes_erasure: true,
-            room: Room::default(),
-
+            disk: None,
             waiting_bytes: PerIndex::default(),
             awaits_cells: false,
-            is_vocabulary_full: false,
             max_unsaved_bytes: PerIndex::from_fn(|_| MAX_UNSAVED_BYTES),
             closed: false,
         });

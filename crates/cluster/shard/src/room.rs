@@ -1,20 +1,21 @@
 //! How much of its disk and memory a shard keeps free, and what it refuses as they fill.
 
+use std::{collections::VecDeque, time::Duration};
+
 use tidemark_core::{Index, PerIndex, SLOTS};
 use tidemark_env::{Lane, Space};
 use tidemark_store::Store;
 use tidemark_wire::shard::Room;
+use tokio::time::Instant;
 
 use crate::{replica::Replica, shard::Shard, upkeep::MAX_UNSAVED_BYTES};
 
-/// What one delete takes in one index's file.
-const TOMBSTONE_BYTES: u64 = 32;
-/// What a rule and an admin may save for one filing before it is deleted: the rule's doubt, and the decision's.
-const VERDICT_BYTES: u64 = 256;
 /// A put takes about this many times as much in files as in the log. Texts gain their postings, and vectors are stored as they come.
 const STORED_PER_BATCH_BYTE: PerIndex<u64> = PerIndex { keyword: 3, dense: 1, token: 1 };
 /// A replica that is further behind may be replaying edits, which need no lasting room.
 const MOST_AWAITED_BYTES: u64 = 3 * MAX_UNSAVED_BYTES;
+/// File systems have been seen to stall for some seconds over a removal.
+const LONGEST_DIP: Duration = Duration::from_secs(10);
 
 /// Distinct words and names of fields may take one part in this many of the memory. Real text needs a tenth of that, and
 /// the rest is for searches, and for the batches that were saved before puts were refused.
@@ -24,28 +25,17 @@ pub(crate) fn is_vocabulary_full(shard: &Shard, store: &Store) -> bool {
     shard.config.memory_bytes.is_some_and(|bytes| store.vocabulary_bytes() > bytes / VOCABULARY_ONE_IN)
 }
 
-fn sealing_bytes(rows: PerIndex<u64>) -> u64 {
-    rows.values().sum::<u64>() * TOMBSTONE_BYTES + rows.keyword * VERDICT_BYTES
-}
-
 /// What a store asks of its disk. The default stands for no store.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Needs {
     stored_bytes: u64,
-    /// The free bytes that it takes to rewrite the largest file.
-    rewrite_bytes: u64,
-    /// The free bytes that it takes to save the seals of all its rows.
-    sealing_bytes: u64,
+    /// The free bytes that it takes to seal any of its rows, and to free them.
+    pub sealing_bytes: u64,
 }
 
 impl Needs {
     pub fn of(store: &Store) -> Self {
-        let progress = store.progress();
-        Self {
-            stored_bytes: progress.disk_bytes,
-            rewrite_bytes: store.room_to_rewrite_any_file(),
-            sealing_bytes: sealing_bytes(progress.documents),
-        }
+        Self { stored_bytes: store.progress().disk_bytes, sealing_bytes: store.room_to_seal() }
     }
 
     /// The margin is for what must go on when puts are refused: those already saved, and the merges that free
@@ -59,7 +49,7 @@ impl Needs {
     /// So do many short filings: no row leaves its file before its delete is saved, and all may be deleted at once.
     pub fn reserve_bytes(self, space: Space) -> u64 {
         let margin = self.margin_bytes(space);
-        margin.max(self.rewrite_bytes + self.sealing_bytes + margin / 4)
+        margin.max(self.sealing_bytes + margin / 4)
     }
 
     pub fn room(self, space: Space) -> Room {
@@ -72,29 +62,93 @@ impl Needs {
     }
 }
 
-pub(crate) async fn room_left(shard: &Shard, replica: &Replica) -> Option<Room> {
-    let disk = shard.env.disk();
-    let space = shard.env.run(Lane::Raft, move || disk.space()).await.ok()?;
-    // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
-    let unsaved_bytes: u64 = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
-    // Nor can a later delete be saved before the puts that wait in the log.
+/// What a replica's disk has space for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Allowance {
+    pub room: Room,
+    pub reserve_bytes: u64,
+    /// How far the free space is below the reserve.
+    pub lacking_bytes: u64,
+}
+
+impl Allowance {
+    /// It follows the store's growth commit by commit, since a disk can fill between two readings of the [`Gauge`].
+    pub fn of(replica: &Replica) -> Self {
+        replica.state().disk.map(|reading| Self::by(reading, replica)).unwrap_or_default()
+    }
+
+    pub fn by(Reading { space, dip_bytes, stored_before_dip }: Reading, replica: &Replica) -> Self {
+        let needs = Needs::of(&replica.store);
+        // What is unsaved counts too. A checkpoint that does not fit leaves the space free, and puts would go on for ever.
+        let taken_bytes = needs.stored_bytes + awaited_bytes(replica);
+        // Should the dip last, the puts that were taken meanwhile must still leave room for the seals.
+        let may_pass = needs.stored_bytes <= stored_before_dip + needs.margin_bytes(space) / 4;
+        let free_bytes =
+            (space.free_bytes + if may_pass { dip_bytes } else { 0 }).saturating_sub(taken_bytes);
+        let space = Space { free_bytes, ..space };
+        let reserve_bytes = needs.reserve_bytes(space);
+        Self {
+            room: needs.room(space),
+            reserve_bytes,
+            lacking_bytes: reserve_bytes.saturating_sub(free_bytes),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reading {
+    /// As if the store had no files.
+    space: Space,
+    /// How much more of that there has lately been.
+    dip_bytes: u64,
+    stored_before_dip: u64,
+}
+
+/// Tells a shortage that lasts from one that passes.
+///
+/// Free space dips while a merge or a checkpoint is being written, and until the file system has freed what that replaced.
+/// The reserve is there for just that. So the store is taken to have the most space that it has lately had.
+#[derive(Default)]
+pub(crate) struct Gauge {
+    /// Each has more space than those after it.
+    peaks: VecDeque<(Instant, Reading)>,
+}
+
+impl Gauge {
+    pub async fn read(&mut self, shard: &Shard, store: &Store) -> Option<Reading> {
+        // Before the free space, or a file that is saved in between would count twice.
+        let stored_bytes = store.progress().disk_bytes;
+        let unsaved_bytes: u64 = Index::ALL.map(|index| store.unsaved_bytes(index)).iter().sum();
+        // A large merge takes longer than a dip may.
+        let own_bytes = stored_bytes.saturating_sub(unsaved_bytes) + store.doubled_bytes();
+        let disk = shard.env.disk();
+        let mut space = shard.env.run(Lane::Raft, move || disk.space()).await.ok()?;
+        space.free_bytes += own_bytes;
+
+        while self.peaks.pop_back_if(|(_, it)| it.space.free_bytes <= space.free_bytes).is_some() {}
+        while self.peaks.pop_front_if(|(then, _)| then.elapsed() > LONGEST_DIP).is_some() {}
+        self.peaks
+            .push_back((Instant::now(), Reading { space, dip_bytes: 0, stored_before_dip: stored_bytes }));
+        let peak = self.peaks[0].1;
+        // More than any file of its own could take is another program's doing.
+        let dip_bytes = (peak.space.free_bytes - space.free_bytes).min(store.room_to_rewrite_any_file());
+        Some(Reading { space, dip_bytes, ..peak })
+    }
+}
+
+/// What the puts that wait in the log will take. No later delete can be saved before them.
+fn awaited_bytes(replica: &Replica) -> u64 {
     let batch_bytes = replica.state().waiting_bytes;
-    let awaited_bytes: u64 =
-        batch_bytes.iter().map(|(index, bytes)| bytes * STORED_PER_BATCH_BYTE[index]).sum();
-    let own_bytes = awaited_bytes / u64::from(SLOTS) * u64::from(replica.slots.end - replica.slots.start);
-    let unsaved_bytes = unsaved_bytes + own_bytes.min(MOST_AWAITED_BYTES);
-    // The reserve is there for large merges, so one that is using it must not have puts refused.
-    let free_bytes = (space.free_bytes + replica.store.doubled_bytes()).saturating_sub(unsaved_bytes);
-    let space = Space { free_bytes, ..space };
-    Some(Needs::of(&replica.store).room(space))
+    let all: u64 = batch_bytes.iter().map(|(index, bytes)| bytes * STORED_PER_BATCH_BYTE[index]).sum();
+    (all / u64::from(SLOTS) * u64::from(replica.slots.end - replica.slots.start)).min(MOST_AWAITED_BYTES)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn room(rewrite_mib: u64, free_mib: u64) -> Room {
-        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: rewrite_mib << 20, sealing_bytes: 0 };
+    fn room(sealing_mib: u64, free_mib: u64) -> Room {
+        let needs = Needs { stored_bytes: 4 << 30, sealing_bytes: sealing_mib << 20 };
         needs.room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 })
     }
 
@@ -107,15 +161,7 @@ mod tests {
     }
 
     #[test]
-    fn puts_are_refused_while_a_delete_of_every_row_can_still_be_saved() {
-        let sealing_bytes = sealing_bytes(PerIndex { keyword: 0, dense: 16 << 20, token: 16 << 20 });
-        let needs = Needs { stored_bytes: 4 << 30, rewrite_bytes: 400 << 20, sealing_bytes };
-        let room = |free_mib: u64| needs.room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 });
-        assert_eq!([2000, 1500].map(room), [Room::Puts, Room::DeletesOnly]);
-    }
-
-    #[test]
-    fn puts_are_refused_while_the_largest_file_can_still_be_rewritten() {
+    fn puts_are_refused_while_every_row_can_still_be_sealed_and_freed() {
         assert_eq!(
             [3000, 2500, 2100].map(|free| room(2000, free)),
             [Room::Holds, Room::Puts, Room::DeletesOnly]

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use tidemark_core::{Commit, Index, Partition};
-use tidemark_env::Lane;
+use tidemark_env::{Lane, disk::is_full};
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_wire::map::{Member, NodeState, Report};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    ballast,
     health::{self, Task},
     replica::{Ended, Replica},
-    room::{is_vocabulary_full, room_left},
+    room::{Allowance, Gauge},
     shard::Shard,
     usage::Work,
 };
@@ -101,7 +102,11 @@ pub(crate) async fn attempt<T: Send + 'static>(
     if let Work::Checkpoint(index) = work {
         let fails = match &outcome {
             Err(Ended::Store(StoreError::Io { source, .. })) => {
-                !room_left(shard, replica).await.is_some_and(|room| health::is_excused(source, room))
+                if is_full(source) && replica.store.has_unsaved_deletes(index) {
+                    let _ = shard.on_disk(ballast::release).await;
+                }
+                let reading = Gauge::default().read(shard, &replica.store).await;
+                !reading.is_some_and(|it| health::is_excused(source, Allowance::by(it, replica).room))
             }
             _ => false,
         };
@@ -120,6 +125,7 @@ pub(crate) async fn attempt<T: Send + 'static>(
 /// Keeps the node's report current. Ends when the map gives the node another partition, or a read meets damage.
 pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
     let mut checkpointed = replica.store.checkpointed();
+    let (mut gauge, mut lacked_bytes) = (Gauge::default(), 0);
     while shard.partition() == Some(replica.partition) {
         if let Err(error) = replica.store.ensure_sound() {
             return error.into();
@@ -139,11 +145,15 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
             stored_bytes: progress.disk_bytes,
             ..Report::default()
         });
-        if let Some(room) = room_left(shard, replica).await {
-            replica.update(|state| state.room = room);
+        if let Some(reading) = gauge.read(shard, &replica.store).await {
+            replica.update(|state| state.disk = Some(reading));
         }
-        let is_full = is_vocabulary_full(shard, &replica.store);
-        replica.update(|state| state.is_vocabulary_full = is_full);
+        let Allowance { lacking_bytes, reserve_bytes, .. } = Allowance::of(replica);
+        match (std::mem::replace(&mut lacked_bytes, lacking_bytes), lacking_bytes) {
+            (0, 1..) => tracing::warn!(lacking_bytes, reserve_bytes, "the disk has no room for puts"),
+            (1.., 0) => tracing::info!("the disk has room for puts again"),
+            _ => {}
+        }
         replica.loans.expire();
         sleep(2 * POLL).await;
     }

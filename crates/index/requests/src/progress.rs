@@ -31,9 +31,14 @@ pub struct Progress {
     pub awaits_cells: bool,
     /// Distinct words and names of fields take all the memory that they may, so keyword puts are refused.
     pub is_vocabulary_full: bool,
+    /// The packed size of the keyword batches, of all partitions, between `applied` and `sealed`.
+    pub waiting_keyword_bytes: u64,
     /// The most that the shard can have, if that is known.
     pub memory_bytes: Option<u64>,
     pub room: Room,
+    /// The free disk that it needs to take puts, and how much of that it lacks.
+    pub reserve_bytes: u64,
+    pub lacking_bytes: u64,
     pub disk_bytes: u64,
     /// The part of `disk_bytes` that only holds keep.
     pub held_bytes: u64,

@@ -31,6 +31,7 @@ mod lending;
 mod projection;
 mod read;
 mod retention;
+mod room;
 mod segment;
 mod shelf;
 mod stages;

@@ -484,8 +484,14 @@ impl File for MemoryFile {
         {
             return Err(super::unreadable::error("the simulated sector is bad".into()));
         }
-        let wanted = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..length));
-        Ok(Bytes::copy_from_slice(wanted.ok_or(ErrorKind::UnexpectedEof)?))
+        if offset.saturating_add(length as u64) > contents.size() {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        // What was only allocated reads as zeros.
+        let written = contents.bytes.get(offset as usize..).unwrap_or_default();
+        let mut bytes = written[..length.min(written.len())].to_vec();
+        bytes.resize(length, 0);
+        Ok(bytes.into())
     }
 
     fn read_past_cache(&self, offset: u64, length: usize) -> io::Result<Bytes> {

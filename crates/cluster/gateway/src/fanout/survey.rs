@@ -185,13 +185,23 @@ impl Survey {
         known.min().unwrap_or(u64::MAX)
     }
 
-    /// Whether enough disks have room for puts: two of each partition, since the log is trimmed only once
+    /// Why puts find no room, unless enough disks have it: two of each partition, since the log is trimmed only once
     /// two have the data. One full disk among three holds up nobody.
-    pub fn has_room_for_puts(&self) -> bool {
-        self.standings.iter().all(|partition| {
-            let with_room = live_reports(partition).filter(|report| report.room >= Room::Puts).count();
-            with_room >= live_reports(partition).count().min(2)
-        })
+    pub fn lack_of_room(&self) -> Option<String> {
+        let is_full = |report: &&Progress| report.room < Room::Puts;
+        let (number, partition) = self.standings.iter().enumerate().find(|(_, partition)| {
+            let with_room = live_reports(partition).filter(|report| !is_full(report)).count();
+            with_room < live_reports(partition).count().min(2)
+        })?;
+        let live = self.replicas[number].iter().zip(partition).filter(|(_, standing)| standing.is_ready());
+        let full = live.filter_map(|(replica, it)| Some((replica, it.progress.as_deref().filter(is_full)?)));
+        let (replica, report) = full.min_by_key(|(_, report)| report.lacking_bytes)?;
+        Some(format!(
+            "partition {number}'s disks are nearly full: {} lacks {} MiB of the {} MiB that it keeps free for seals and merges",
+            replica.address,
+            report.lacking_bytes.div_ceil(1 << 20),
+            report.reserve_bytes.div_ceil(1 << 20),
+        ))
     }
 }
 

@@ -1,9 +1,13 @@
 //! Bounds the text that the log has saved and the shards have yet to apply.
 //!
 //! A shard must apply all that is saved, and can say that new words have filled its memory only once it has. The log holds
-//! texts packed, so only their gateway knows how many words may be on their way.
+//! texts packed, so only their gateway knows how many words may be on their way. One that has just started takes the worst
+//! of all that was saved before.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::OnceLock,
+};
 
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Index, record::Put};
@@ -12,6 +16,10 @@ use crate::fanout::Survey;
 
 /// A text of nothing but new words takes about 16 times its size, so the whole backlog takes a quarter of the memory at most.
 const MEMORY_PER_TEXT_BYTE: u64 = 64;
+/// Words that differ in a digit have been seen to pack into half a byte each.
+const MOST_TEXT_PER_PACKED_BYTE: u64 = 32;
+/// Taken for a partition that this gateway has yet to hear from.
+const UNKNOWN_MEMORY_BYTES: u64 = 2 << 30;
 
 /// Bytes of text, by partition.
 type Texts = BTreeMap<u16, u64>;
@@ -26,9 +34,13 @@ struct Waiting {
     saved_bytes: u64,
 }
 
-/// What this gateway has sent to each partition.
 #[derive(Default)]
-pub struct Backlog(Mutex<BTreeMap<u16, Waiting>>);
+pub struct Backlog {
+    /// What this gateway has sent to each partition.
+    partitions: Mutex<BTreeMap<u16, Waiting>>,
+    /// A commit that covers all that it had saved before it started.
+    inherited_through: OnceLock<Commit>,
+}
 
 /// A batch's place in the backlog, while it is being submitted.
 pub struct Place<'a> {
@@ -38,23 +50,34 @@ pub struct Place<'a> {
 
 impl Backlog {
     /// Nothing, if the puts would take a partition past this gateway's share. A batch of any size may go alone.
-    pub fn enter(&self, puts: &[Put], survey: &Survey, gateways: usize) -> Option<Place<'_>> {
+    /// `newest` is the keyword commit of the last barrier.
+    pub fn enter(
+        &self,
+        puts: &[Put],
+        survey: &Survey,
+        newest: Option<Commit>,
+        gateways: usize,
+    ) -> Option<Place<'_>> {
+        let inherited_through = newest.map_or(Commit::NEVER, |it| *self.inherited_through.get_or_init(|| it));
         let mut texts = Texts::new();
         for put in puts {
             let bytes = tidemark_keyword::text_bytes(&put.content) as u64;
             *texts.entry(put.key.partition(survey.partitions())).or_default() += bytes;
         }
-        let mut partitions = self.0.lock();
+        let mut partitions = self.partitions.lock();
         for (partition, report) in (0..).zip(survey.furthest(Index::Keyword)) {
-            let Some((bytes, report)) = texts.get(&partition).zip(report) else { continue };
+            let Some(bytes) = texts.get(&partition) else { continue };
             let waiting = partitions.entry(partition).or_default();
-            let applied = report.applied.keyword.commit;
+            let applied = report.map_or(Commit::ZERO, |it| it.applied.keyword.commit);
             while let Some((_, bytes)) = waiting.saved.pop_front_if(|(commit, _)| *commit <= applied) {
                 waiting.saved_bytes -= bytes;
             }
-            let share =
-                survey.least_memory_bytes(partition.into()) / MEMORY_PER_TEXT_BYTE / gateways.max(1) as u64;
-            let ahead = waiting.submitted_bytes + waiting.saved_bytes;
+            let memory_bytes =
+                report.map_or(UNKNOWN_MEMORY_BYTES, |_| survey.least_memory_bytes(partition.into()));
+            let share = memory_bytes / MEMORY_PER_TEXT_BYTE / gateways.max(1) as u64;
+            let inherited =
+                report.filter(|_| applied < inherited_through).map_or(0, |it| it.waiting_keyword_bytes);
+            let ahead = waiting.submitted_bytes + waiting.saved_bytes + inherited * MOST_TEXT_PER_PACKED_BYTE;
             if ahead > 0 && ahead + bytes > share {
                 return None;
             }
@@ -69,7 +92,7 @@ impl Backlog {
 impl Place<'_> {
     /// Keeps the place until the shards have applied this commit.
     pub fn keep_until(self, commit: Commit) {
-        let mut partitions = self.backlog.0.lock();
+        let mut partitions = self.backlog.partitions.lock();
         for (&partition, &bytes) in &self.texts {
             let waiting = partitions.entry(partition).or_default();
             waiting.saved.push_back((commit, bytes));
@@ -80,7 +103,7 @@ impl Place<'_> {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let mut partitions = self.backlog.0.lock();
+        let mut partitions = self.backlog.partitions.lock();
         for (&partition, bytes) in &self.texts {
             partitions.entry(partition).or_default().submitted_bytes -= bytes;
         }

@@ -102,7 +102,13 @@ impl Ingest {
         let gateways =
             self.map.borrow().with_role(Role::Gateway).filter(|it| it.state != NodeState::Down).count();
         loop {
-            if let Some(place) = self.backlog.enter(texts, &self.views.waves.latest().survey, gateways) {
+            let (wave, newest) =
+                (self.views.waves.latest(), self.views.barriers.seen().map(|it| it.commits().keyword));
+            // The batches that this one has waited for may have filled it.
+            if wave.survey.is_vocabulary_full() {
+                return Err(Unsaved::Refused(vocabulary_full()));
+            }
+            if let Some(place) = self.backlog.enter(texts, &wave.survey, newest, gateways) {
                 return Ok(place);
             }
             if Instant::now() >= deadline {
@@ -147,14 +153,11 @@ impl Ingest {
     /// Why the index takes no puts at present, if it doesn't.
     pub fn throttle(&self, index: Index) -> Option<ApiError> {
         let wave = self.views.waves.latest();
-        if !wave.survey.has_room_for_puts() {
-            return Some(disks_full());
+        if let Some(cause) = wave.survey.lack_of_room() {
+            return Some(disks_full(&cause));
         }
         if index == Index::Keyword && wave.survey.is_vocabulary_full() {
-            let message = "distinct words and names of fields take a quarter of a shard's memory, so keyword puts are \
-                 refused. Nothing was saved. Delete the filings that have too many, such as encoded data stored as text, and end \
-                 the holds that keep them. Or give the shards more memory, or split the partitions. Deletes work if they are sent alone";
-            return Some(ApiError::new(ErrorCode::Overloaded, message));
+            return Some(vocabulary_full());
         }
         if index == Index::Dense && wave.survey.awaits_cells() {
             let message = "vectors have come faster than the dense index files them in cells, and more would make \
@@ -185,4 +188,11 @@ impl Ingest {
         );
         Some(ApiError::new(ErrorCode::IndexLagging, message))
     }
+}
+
+fn vocabulary_full() -> ApiError {
+    let message = "distinct words and names of fields take a quarter of a shard's memory, so keyword puts are \
+         refused. Nothing was saved. Delete the filings that have too many, such as encoded data stored as text, and end \
+         the holds that keep them. Or give the shards more memory, or split the partitions. Deletes work if they are sent alone";
+    ApiError::new(ErrorCode::Overloaded, message)
 }

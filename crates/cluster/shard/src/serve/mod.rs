@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     replica::{Replica, State},
+    room::{Allowance, is_vocabulary_full},
     shard::Shard,
 };
 
@@ -38,15 +39,19 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
 }
 
 fn progress(shard: &Shard, replica: &Replica) -> Progress {
-    let state = replica.state();
+    let (state, progress) = (replica.state(), replica.store.progress());
+    let Allowance { room, reserve_bytes, lacking_bytes } = Allowance::of(replica);
     Progress {
         ready: replica.is_ready(),
-        room: state.room,
+        room,
+        reserve_bytes,
+        lacking_bytes,
         awaits_cells: state.awaits_cells,
-        is_vocabulary_full: state.is_vocabulary_full,
+        // It covers every commit that is reported as applied, since gateways send more text on hearing of those.
+        is_vocabulary_full: is_vocabulary_full(shard, &replica.store),
+        waiting_keyword_bytes: state.waiting_bytes.keyword,
         memory_bytes: shard.config.memory_bytes,
-
-        ..replica.store.progress()
+        ..progress
     }
 }
 

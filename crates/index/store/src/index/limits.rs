@@ -15,6 +15,8 @@ const MERGED_ONE_IN: u64 = 3;
 #[derive(Clone, Copy)]
 pub struct Headroom {
     pub store_bytes: u64,
+    /// See [`crate::Store::room_to_seal`].
+    pub sealing_bytes: u64,
     pub space: Space,
     /// How much of the files can be cached.
     pub cache_bytes: u64,
@@ -36,9 +38,10 @@ impl Headroom {
     }
 
     /// The limit is halved shortly before a shard would refuse puts, which it does with an eighth of its store or a
-    /// tenth of its disk free, whichever is less. That frees a twentieth of the store, for twice the merging.
+    /// tenth of its disk free, whichever is less, or with a quarter of that beyond the room to seal. That frees a twentieth of the store, for twice the merging.
     pub fn max_garbage_percent(&self, config: &StoreConfig) -> u64 {
-        let is_tight = self.space.free_bytes < (self.store_bytes / 6).min(self.space.total_bytes / 8);
+        let margin = (self.store_bytes / 6).min(self.space.total_bytes / 8);
+        let is_tight = self.space.free_bytes < margin.max(self.sealing_bytes + margin / 2);
         config.max_garbage_percent.div_ceil(if is_tight { 2 } else { 1 })
     }
 }
@@ -58,7 +61,7 @@ mod tests {
     /// Beside 20 GB of files.
     fn headroom(free_mb: u64, cache_mb: u64) -> Headroom {
         let space = Space { total_bytes: 252_000 * MB, free_bytes: free_mb * MB };
-        Headroom { store_bytes: 20_000 * MB, space, cache_bytes: cache_mb * MB }
+        Headroom { store_bytes: 20_000 * MB, sealing_bytes: 0, space, cache_bytes: cache_mb * MB }
     }
 
     #[test]
@@ -79,5 +82,10 @@ mod tests {
     fn less_garbage_is_kept_on_a_tight_disk() {
         let percent = |free_mb| headroom(free_mb, 0).max_garbage_percent(&config());
         assert_eq!([3500, 3000].map(percent), [10, 5]);
+        let of_short_filings = |free_mb| Headroom { sealing_bytes: 2740 * MB, ..headroom(free_mb, 0) };
+        assert_eq!(
+            [4500, 4300].map(|free_mb| of_short_filings(free_mb).max_garbage_percent(&config())),
+            [10, 5]
+        );
     }
 }

@@ -671,7 +671,6 @@ async fn a_search_with_a_session_is_answered_while_another_program_fills_every_d
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deletes freed nothing")]
 async fn deletes_free_a_disk_that_another_program_has_filled() {
     let (cluster, client) = loaded(small(1)).await;
     for number in IN_LARGE_FILE {
@@ -680,7 +679,7 @@ async fn deletes_free_a_disk_that_another_program_has_filled() {
     sleep(seconds(10)).await;
     let disk = cluster.bed.disk(&cluster.with_role(Role::Shard)[0]);
     let full_bytes = disk.used_bytes();
-    disk.set_capacity(full_bytes);
+    disk.fill();
     let deletes = IN_LARGE_FILE.map(|number| Op::delete(filings::id(number), Revision(1)));
     client.write(Index::Keyword, Vec::from_iter(deletes).into()).await.unwrap();
     sleep(seconds(90)).await;
@@ -802,4 +801,71 @@ async fn vectors_that_wait_in_the_log_are_not_refused_while_the_disk_has_room_fo
     }
     sleep(seconds(20)).await;
     assert!(disk.used_bytes() > DISK_BYTES / 4 * 3, "puts were refused at {} bytes", disk.used_bytes());
+}
+
+/// Filings of about 1.9 kB in all three indexes, as the benchmark's are.
+#[tokio::test(start_paused = true)]
+async fn a_disk_of_the_size_that_the_docs_advise_takes_its_filings() {
+    const DISK_BYTES: u64 = 12 << 20;
+    const BATCH: u64 = 50;
+    let (cluster, client) = loaded(small(1)).await;
+    let disk = cluster.bed.disk(&cluster.with_role(Role::Shard)[0]);
+    disk.set_capacity(DISK_BYTES);
+    sleep(seconds(7)).await;
+    let text = |number| {
+        let word = String::from_iter(
+            StdRng::seed_from_u64(number).sample_iter(Alphanumeric).take(920).map(char::from),
+        );
+        Op::put_text(filings::id(number), Revision(1), word, None)
+    };
+    let put = async |from| {
+        for index in Index::ALL {
+            let put =
+                |number| if index == Index::Keyword { text(number) } else { filings::put(index, number, 1) };
+            client.write(index, Vec::from_iter((from..from + BATCH).map(put)).into()).await?;
+        }
+        Ok::<_, Failure>(())
+    };
+    let mut next = FIRST_BIG;
+    while within(seconds(15), async || put(next).await).await.is_ok() {
+        next += BATCH;
+        sleep(Duration::from_millis(200)).await;
+    }
+    let (used_bytes, count) = (disk.used_bytes(), next - FIRST_BIG);
+    assert!((1700..2100).contains(&(used_bytes / count)), "{count} filings took {used_bytes} bytes");
+    assert!(used_bytes * 6 / 5 > DISK_BYTES, "puts were refused at {used_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shortage_that_passes_stops_no_writer_and_one_that_lasts_is_named() {
+    let (cluster, client) = loaded(small(2)).await;
+    for number in IN_LARGE_FILE {
+        put_big(&client, number).await.unwrap();
+    }
+    sleep(seconds(7)).await;
+    let shard = &cluster.with_role(Role::Shard)[0];
+    let disk = cluster.bed.disk(shard);
+    let largest_bytes = disk.snapshot().values().map(Vec::len).max().unwrap() as u64;
+    disk.set_capacity(disk.used_bytes() + 2 * largest_bytes);
+    sleep(seconds(11)).await;
+    let put = async || write(&client, Index::Dense, filings::put(Index::Dense, 0, 1)).await;
+    let take_room_of_a_file = || disk.create("replaced").unwrap().allocate(largest_bytes).unwrap();
+
+    for _ in 0..3 {
+        sleep(seconds(1)).await;
+        take_room_of_a_file();
+        for _ in 0..20 {
+            put().await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+        disk.remove("replaced").unwrap();
+    }
+
+    take_room_of_a_file();
+    sleep(seconds(12)).await;
+    let cause = format!("partition 0's disks are nearly full: {shard} lacks 1 MiB of the ");
+    let failure = put().await.unwrap_err();
+    assert!(failure.to_string().contains(&cause), "{failure}");
+    disk.remove("replaced").unwrap();
+    within(seconds(1), put).await.unwrap();
 }

@@ -55,6 +55,41 @@ async fn a_batch_that_must_go_alone_is_saved_while_small_puts_go_on() {
     tokio::join!(small, large);
 }
 
+fn new_words(number: u64, count: usize) -> Op {
+    let text = String::from_iter((0..count).map(|word| format!("w{number}x{word} ")));
+    Op::put_text(filings::id(number), Revision(1), text, None)
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_have_waited_for_their_turn_are_refused_once_earlier_ones_have_filled_the_memory() {
+    let (cluster, client) =
+        loaded(Shape { voters: 1, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() }).await;
+    cluster.limit_memory(&cluster.with_role(Role::Shard)[0], 4 << 20);
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    // Each takes over a quarter of it.
+    let puts = (1000..1016).map(|number| write(&client, Index::Keyword, new_words(number, 20_000)));
+    let refusals = Vec::from_iter(futures::future::join_all(puts).await.into_iter().filter_map(Result::err));
+    assert_eq!(refusals.len(), 15);
+    assert!(refusals.iter().all(|it| it.to_string().contains("distinct words")), "{refusals:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_gateway_allows_for_the_words_that_it_had_saved() {
+    let (cluster, client) =
+        loaded(Shape { voters: 1, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() }).await;
+    let shard = &cluster.with_role(Role::Shard)[0];
+    cluster.limit_memory(shard, 4 << 20);
+    cluster.delay_applying(shard, Index::Keyword, seconds(9));
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    write(&client, Index::Keyword, new_words(1000, 20_000)).await.unwrap();
+
+    cluster.kill(&client.address);
+    cluster.boot(&client.address);
+    sleep(seconds(1)).await;
+    let failure = write(&client, Index::Keyword, new_words(1001, 20_000)).await.unwrap_err();
+    assert!(failure.to_string().contains("has yet to apply as much text"), "{failure}");
+}
+
 /// Fills the shard's share with names of fields, deletes those filings, and puts another.
 async fn fill_with_names_and_delete(is_held: bool) {
     let shape = Shape { voters: 1, partitions: 1, replicas: 1, retention: seconds(5), ..Shape::default() };
