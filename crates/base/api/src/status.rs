@@ -105,6 +105,8 @@ pub struct IndexStatus {
     pub source_time: Option<Timestamp>,
     pub documents: u64,
     pub throttled: bool,
+    /// The message that a put would be refused with. Null unless `throttled`.
+    pub throttled_because: Option<String>,
     /// Batches of puts that a log node has sought on all the others in vain. The index can't be applied past them.
     #[serde(default)]
     pub lost_batches: u64,

@@ -76,7 +76,7 @@ function* troublesOf({ indexes, nodes, zone_shortfalls, documents_to_resplit, re
   for (const name of INDEXES) {
     const stage = answer?.stages[name];
     if (stage?.staleness_ms > STALE_MS) yield `The ${name} index is ${duration(stage.staleness_ms)} behind: ${causeOfStaleness(stage)}.`;
-    if (indexes[name].throttled) yield `The ${name} index is refusing new filings, for lag or for a full disk.`;
+    if (indexes[name].throttled) yield `The ${name} index is refusing new filings: ${indexes[name].throttled_because}.`;
   }
   const kinds = [
     ["down", (node) => node.state === "down"],

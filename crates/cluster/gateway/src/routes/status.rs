@@ -200,6 +200,7 @@ fn index_status(
     let mut writers =
         Vec::from_iter(sequencer.iter().flat_map(|status| status.writers.clone()).chain(stand_ins));
     writers.sort();
+    let refusal = ingest.throttle(index);
     IndexStatus {
         saved_commit: saved.commit,
         readable_commit: applied.min().unwrap_or_default(),
@@ -208,7 +209,8 @@ fn index_status(
         partition_lag_ms,
         source_time: saved.source_time,
         documents: reports().map(|report| report.documents[index]).sum(),
-        throttled: ingest.throttle(index).is_some(),
+        throttled: refusal.is_some(),
+        throttled_because: refusal.map(|error| error.message),
         lost_batches: copies.unfound,
         leader: sequencer.map(|status| status.leader.to_string()).or_else(|| {
             let seen = views.barriers.seen().filter(|seen| seen.started.elapsed() <= BARRIER_AGE)?;

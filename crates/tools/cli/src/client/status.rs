@@ -114,12 +114,20 @@ fn describe(status: &Status) -> String {
     }));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_lost_batches(index, of)));
+    parts.extend(describe_throttles(status));
     parts.extend(describe_archive(status));
     parts.push(super::level::describe(status));
     parts.extend(status.nodes.iter().filter_map(describe_migration));
     parts.extend(status.split.as_ref().map(describe_split));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_late_writer(index, of)));
     parts.join("\n\n")
+}
+
+/// A full disk stops all three indexes, and is named once.
+fn describe_throttles(status: &Status) -> Vec<String> {
+    let mut causes = Vec::from_iter(status.indexes.values().filter_map(|it| it.throttled_because.as_ref()));
+    causes.dedup();
+    causes.into_iter().map(|cause| format!("Puts get this answer: {}.", inert(cause))).collect()
 }
 
 fn describe_lost_batches(index: Index, status: &IndexStatus) -> Option<String> {

@@ -866,6 +866,10 @@ async fn a_shortage_that_passes_stops_no_writer_and_one_that_lasts_is_named() {
     let cause = format!("partition 0's disks are nearly full: {shard} lacks 1 MiB of the ");
     let failure = put().await.unwrap_err();
     assert!(failure.to_string().contains(&cause), "{failure}");
+    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    assert!(
+        status.indexes.values().all(|it| it.throttled_because.as_ref().is_some_and(|it| it.contains(&cause)))
+    );
     disk.remove("replaced").unwrap();
     within(seconds(1), put).await.unwrap();
 }
