@@ -224,6 +224,11 @@ impl<M: StateMachine> Group<M> {
         self.replica.storage.machine.applied_count()
     }
 
+    /// The voters and learners that this node's own log names, even while it takes no part.
+    pub fn logged_members(&self) -> BTreeSet<Address> {
+        self.replica.holding().rosters.into_iter().flat_map(|roster| roster.members).collect()
+    }
+
     pub fn status(&self) -> watch::Receiver<Status> {
         self.replica.status.subscribe()
     }

@@ -349,8 +349,8 @@ impl MapClient {
     }
 
     /// Names more log nodes to ask if the voters don't answer. An old disk's voters and seeds may be just this node.
-    pub(crate) fn set_acquaintances(&self, nodes: BTreeSet<Address>) {
-        *self.0.acquaintances.lock() = nodes;
+    pub(crate) fn add_acquaintances(&self, nodes: BTreeSet<Address>) {
+        self.0.acquaintances.lock().extend(nodes);
     }
 
     /// Any one of the voters, if this node has joined and is not among them.

@@ -3,14 +3,15 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_consensus::Voter;
+use tidemark_consensus::{Group, Voter};
 use tidemark_env::{Env, Lane, state_file};
 use tidemark_wire::{
     Address,
     map::{NodeState, Role},
 };
+use tokio::time::timeout;
 
-use crate::MapClient;
+use crate::{HEARTBEAT_INTERVAL, MapClient, roster::MapState};
 
 const PATH: &str = "log-nodes";
 const VERSION: u32 = 1;
@@ -25,8 +26,15 @@ pub(super) async fn start(env: &Env, voter: Voter, client: MapClient) {
         .unwrap_or_default();
     voter.set_acquaintances(saved.iter().cloned().chain(client.log_nodes()).collect());
     voter.set_possible_voters(saved.clone());
-    client.set_acquaintances(saved.clone());
+    client.add_acquaintances(saved.clone());
     env.spawn(follow(env.clone(), voter, client, saved));
+}
+
+/// Raft can be ahead of the file, so a sole voter that has just handed over may know its successor from there alone.
+pub(super) async fn follow_log(group: Group<MapState>, client: MapClient) {
+    while timeout(HEARTBEAT_INTERVAL, client.map()).await.is_err() {
+        client.add_acquaintances(group.logged_members());
+    }
 }
 
 async fn follow(env: Env, voter: Voter, client: MapClient, mut saved: BTreeSet<Address>) {

@@ -65,6 +65,7 @@ impl Keeper {
         acquaintances::start(env, voter.clone(), client.clone()).await;
         let group = voter.host(GroupId::Map, MapState::default()).await?;
         client.note_opened(voter.cluster().map(|_| group.era()));
+        env.spawn(acquaintances::follow_log(group.clone(), client.clone()));
         let callbacks = Callbacks::new(env.clone(), client.clone());
         let keeper = Arc::new(Self {
             voter,

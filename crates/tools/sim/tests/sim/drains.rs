@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_api::WriteRequest;
+use tidemark_api::{NodeState, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_map::NodeAction;
@@ -135,4 +135,26 @@ async fn a_shards_drain_ends_although_the_replicas_checkpoint_in_turn() {
     drain(&cluster, &shards[2]).await;
     cluster.retire(&shards[2]);
     assert!(!client.search(filings::query(0)).await.unwrap().hits.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_voter_that_is_restarted_before_it_has_noted_its_successor_finds_it() {
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let old = cluster.with_role(Role::Log).remove(0);
+    let disk = cluster.bed.disk(&old);
+    let mut notes = disk.snapshot();
+    notes.retain(|path, _| path.starts_with("membership") || path == "log-nodes");
+    cluster.add(Role::Log, false);
+    drain(&cluster, &old).await;
+    // The notes follow the node's own copy of the map, so Raft can be ahead of them.
+    cluster.kill(&old);
+    disk.restore(&disk.snapshot().into_iter().chain(notes).collect());
+    cluster.boot(&old);
+    sleep(seconds(10)).await;
+    let is_drained = async || {
+        let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+        let node = status.nodes.into_iter().find(|node| *node.address == *old).unwrap();
+        if node.drained && node.state != NodeState::Down { Ok(()) } else { Err(node) }
+    };
+    within(seconds(60), is_drained).await.unwrap();
 }
