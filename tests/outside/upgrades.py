@@ -6,6 +6,7 @@ import subprocess
 import time
 import urllib.error
 import urllib.request
+from contextlib import ExitStack
 
 from corpus import Json
 from nodes import RECOVERY_SECONDS, Cluster, Node
@@ -18,9 +19,26 @@ EXIT_SECONDS = 30
 
 def upgrade(cluster: Cluster, fault: str) -> None:
     """Only `upgrade` has faults, and none of them before `finish`."""
-    old, new = cluster.binary, cluster.layout.next_binary
-    if not new:
+    if not cluster.layout.next_binary:
         raise SystemExit("an upgrade needs --next-binary")
+    with ExitStack() as followers:
+        follow_runbook(cluster, fault, cluster.layout.next_binary, followers)
+    subprocess.run([cluster.binary, "backup", "verify", cluster.folder / "backup"], check=True)
+
+
+def follow(cluster: Cluster, followers: ExitStack, binary: str, *words: str) -> subprocess.Popen[str]:
+    """Starts a backup's follower in place of any other, and returns once it follows."""
+    followers.close()
+    command = [binary, *cluster.words("backup", *words, str(cluster.folder / "backup"))[1:]]
+    follower = followers.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+    followers.callback(follower.terminate)
+    if not any("Following" in line for line in follower.stdout or ()):
+        raise SystemExit("the backup's follower did not start")
+    return follower
+
+
+def follow_runbook(cluster: Cluster, fault: str, new: str, followers: ExitStack) -> None:
+    old = cluster.binary
     level = cluster.wait_for("answer", lambda _: True)["level"]
     start = time.monotonic()
     time.sleep(LEAD_SECONDS)
@@ -30,8 +48,12 @@ def upgrade(cluster: Cluster, fault: str) -> None:
     versions = {entry["version"] for entry in cluster.wait_for("answer", has_versions)["nodes"]}
     cluster.binary = new
     is_refused = cluster.command("admin", "upgrade", "finish").returncode != 0
+    follow(cluster, followers, old, "create", "--follow")
     roll(cluster, half, old)
     roll(cluster, order, new)
+    # The backup's follower is still old.
+    is_refused &= cluster.command("admin", "upgrade", "finish").returncode != 0
+    follower = follow(cluster, followers, new, "follow")
     facts = {
         "versions": len(versions),
         "is_refused": is_refused,
@@ -51,6 +73,8 @@ def upgrade(cluster: Cluster, fault: str) -> None:
     if fault == "upgrade":
         for role in ("log", "shard"):
             return_from_before(cluster, cluster.rng.choice(cluster.having(role)), old)
+    if follower.poll() is not None:
+        raise SystemExit("the backup's follower has ended")
 
 
 def has_versions(status: Json) -> bool:

@@ -268,6 +268,30 @@ async fn another_version_or_another_program_is_named_as_the_cause() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_node_of_the_same_cluster_raises_the_level() {
+    use tidemark_core::{Level, Program};
+
+    let pair = Pair::start().await;
+    let [client, server] = [CLIENT, SERVER].map(|name| pair.bed.env(name).running(Program::REHEARSAL));
+    pair.client.set_cluster(7);
+    client.learn_level(Level::REHEARSAL);
+    pair.call(slow(0), 100).await.unwrap();
+    // The caller may be of another cluster than the one that this node will join.
+    pair.server.set_cluster(7);
+    server.learn_level(Level::NEWEST);
+    assert_eq!(server.level(), Level::NEWEST);
+    pair.call(slow(0), 100).await.unwrap();
+    assert_eq!(server.level(), Level::REHEARSAL);
+
+    let stranger = async |name, program| {
+        let rpc = Rpc::new(pair.bed.env(name).running(program));
+        rpc.call(&SERVER.into(), &slow(0), Instant::now() + ms(100)).await
+    };
+    assert!(stranger("old:1", Program::RELEASE).await.unwrap_err().to_string().contains("too old"));
+    stranger("new:1", Program::REHEARSAL).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bad_frame_ends_only_its_own_connection() {
     let pair = Pair::start().await;
     let mut stream = pair.bed.env(CLIENT).network().connect(SERVER).await.unwrap();

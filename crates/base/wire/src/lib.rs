@@ -13,6 +13,8 @@ pub mod parking;
 pub mod receipts;
 pub mod recovery;
 pub mod replica;
+#[cfg(test)]
+mod samples;
 pub mod seals;
 pub mod shard;
 pub mod splits;

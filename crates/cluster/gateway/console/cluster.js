@@ -126,6 +126,7 @@ function nodeRow(node) {
     node.voter ? `${node.role}, voter` : node.role,
     node.partition,
     node.zone,
+    node.version,
     toned(node.state === "ready" ? "good" : "bad", node.state.replace("_", " ") + drain),
     delay(node.lag_ms, LAGGING_MS),
     delay(node.queue_wait_ms, CROWDED_MS),
@@ -147,7 +148,7 @@ function figures({ indexes, nodes }) {
     ),
     element("h2", {}, `Nodes: ${nodes.filter((node) => node.state === "ready").length} of ${nodes.length} ready`),
     table(
-      ["Address", "Role", "Partition", "Zone", "State", "Lag", "Queue", "Search delay", "Disk free", "Warnings in its log"],
+      ["Address", "Role", "Partition", "Zone", "Version", "State", "Lag", "Queue", "Search delay", "Disk free", "Warnings in its log"],
       nodes.toSorted(troubleFirst).map(nodeRow),
     ),
   ];

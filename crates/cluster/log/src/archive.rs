@@ -8,7 +8,7 @@
 //! A *page* is a run of records, with the places of those of their batches that this node has. A file of batches
 //! that a page names is moved here when the batch store has done with it, and removed with the last such page.
 
-mod page;
+pub(crate) mod page;
 mod tending;
 
 use std::{

@@ -4,6 +4,8 @@ mod commit_clock;
 mod driver;
 mod holdback;
 mod resumption;
+#[cfg(test)]
+mod samples;
 mod slack;
 mod state;
 mod winners;

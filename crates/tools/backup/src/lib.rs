@@ -17,6 +17,8 @@ mod offsets;
 mod orders;
 mod restore;
 mod s3;
+#[cfg(test)]
+mod samples;
 mod sealing;
 mod window;
 

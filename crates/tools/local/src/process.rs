@@ -26,6 +26,8 @@ pub struct Node {
     pub log_file: PathBuf,
     /// Passed to `tidemark node` at the next start.
     pub arguments: Vec<String>,
+    /// Variables to set for it then.
+    pub environment: Vec<(&'static str, &'static str)>,
     program: PathBuf,
     http: Option<String>,
     child: Option<Child>,
@@ -50,7 +52,17 @@ impl Node {
             vec![format!("--role={role}"), format!("--listen={}", plan.address), format!("--join={seeds}")];
         arguments.extend(http.iter().map(|http| format!("--http={http}")));
         let (folder, log_file) = (root.join(&plan.name), root.join(format!("{}.log", plan.name)));
-        Self { plan, folder, log_file, arguments, program: program.into(), http, child: None, log_start: 0 }
+        Self {
+            plan,
+            folder,
+            log_file,
+            arguments,
+            environment: Vec::new(),
+            program: program.into(),
+            http,
+            child: None,
+            log_start: 0,
+        }
     }
 
     pub fn url(&self) -> Option<String> {
@@ -71,7 +83,7 @@ impl Node {
         command.env_remove("TIDEMARK_CLUSTER_KEY").env_remove("TIDEMARK_API_KEYS");
         // No load balancer stands in front of it.
         command.env("TIDEMARK_DRAIN", "0s");
-        command.env("TIDEMARK_LOG_FILE", &self.log_file);
+        command.env("TIDEMARK_LOG_FILE", &self.log_file).envs(self.environment.iter().copied());
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
         // In a group of its own, Ctrl-C reaches only the parent, which stops the nodes in order.
         command.process_group(0).kill_on_drop(true);

@@ -3,6 +3,8 @@
 mod log;
 mod machine;
 pub(crate) mod reserve;
+#[cfg(test)]
+mod samples;
 mod segments;
 #[cfg(test)]
 pub(crate) mod tests;

@@ -13,6 +13,7 @@ mod nodes;
 mod read;
 pub(crate) mod readiness;
 pub(crate) mod reading;
+mod rules;
 mod seal_transfer;
 mod search;
 mod sessions;

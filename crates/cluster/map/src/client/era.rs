@@ -30,7 +30,7 @@ const BARRIER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The shards that a node would tell a recovery of. Part of the stored format.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Shards {
+pub(super) struct Shards {
     /// That of the map which `listed` is from.
     era: u64,
     listed: BTreeSet<Address>,

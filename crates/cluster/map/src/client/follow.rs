@@ -1,6 +1,6 @@
 //! Keeps the node's copy of the map current, by long polls that bring only what changed.
 
-mod cancels;
+pub(super) mod cancels;
 
 use std::{sync::Arc, time::Duration};
 

@@ -6,6 +6,8 @@ mod heartbeat;
 mod levels;
 mod membership;
 mod notes;
+#[cfg(test)]
+mod samples;
 mod witness;
 
 use std::{

@@ -13,6 +13,9 @@ use tidemark_wire::{
 use super::Observations;
 use crate::roster::Roster;
 
+/// Of this many replicas, neither half has four.
+const MOST_SORTED_BY_ZONE: usize = 6;
+
 /// Carries out an operator's decision, or says why not.
 pub(crate) fn raise(
     level: &ClusterLevel,
@@ -87,8 +90,10 @@ fn rebuild_half(
     let can_go = rest.len().saturating_sub((roster.settings.replicas > 1).into());
     let lacking = ((first.len() + rest.len()) / 2).max(1).saturating_sub(first.len());
     let is_done = lacking == 0 && first.iter().all(|it| is_rebuilt(it) && is_ready(it));
-    // A gateway follows a few neighbours in this order, so taking every other one leaves it some of both kinds.
-    rest.sort_by_cached_key(|it| it.scatter());
+    // Taking every other one leaves both halves in as many zones as can be. But of many replicas a gateway follows only four
+    // neighbours in the scattered order, and must have both kinds among them.
+    let by_zone = rest.len() <= MOST_SORTED_BY_ZONE;
+    rest.sort_by_cached_key(|it| (by_zone.then_some(&it.zone), it.scatter()));
     level.rebuild_first.extend(rest.iter().step_by(2).take(lacking.min(can_go)).map(|it| it.address.clone()));
     is_done
 }

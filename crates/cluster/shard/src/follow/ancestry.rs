@@ -28,7 +28,7 @@ const SILENCE: Duration = Duration::from_secs(4);
 
 /// A recovery that a store has passed. Part of the stored format.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Passed {
+pub(crate) struct Passed {
     /// The first number that the store passed over.
     first_lacked: Commit,
     resumed: Commit,
@@ -37,7 +37,7 @@ struct Passed {
 }
 
 /// Oldest first.
-type Ancestry = PerIndex<Vec<Passed>>;
+pub(crate) type Ancestry = PerIndex<Vec<Passed>>;
 
 fn path(folder: &str) -> String {
     format!("{folder}/{RECOVERIES_FILE}")

@@ -14,6 +14,8 @@ mod kept;
 mod migration;
 mod parcels;
 mod refill;
+#[cfg(test)]
+mod samples;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::{Index, View};
+use tidemark_core::{Index, Level, View};
 use tidemark_env::{Disk, MemoryDisk};
 use tidemark_requests::{Gathered, Migration};
-use tidemark_store::{Store, StoreError};
+use tidemark_store::{Store, StoreConfig, StoreError};
 
 use crate::{aging::age_keyword_files, history::*, queries::*};
 
@@ -121,6 +121,38 @@ fn it_may_lose_power_at_any_step() {
         unreachable!()
     });
     assert!(steps[0] < steps[1], "{steps:?}");
+}
+
+#[test]
+fn a_store_that_lost_power_on_its_way_to_new_words_opens_at_either_level() {
+    let aged = Aged::new(1);
+    aged.assert_opens_whole();
+    let image = aged.disk.snapshot();
+    let open_at = |level| Store::open(Arc::new(aged.disk.clone()), StoreConfig { level, ..eager_config() });
+    for changes in 0.. {
+        aged.disk.restore(&image);
+        aged.disk.fail_after(changes);
+        let has_ended = open_at(Level::REHEARSAL).is_ok();
+        aged.disk.stop_failing();
+        aged.disk.crash();
+        let store = open_at(Level::NEWEST).unwrap();
+        assert_eq!(store.level().apply(|| answers(&store, &aged.views)), aged.expected);
+        if has_ended {
+            return assert!(store.level() == Level::REHEARSAL && changes > 10);
+        }
+    }
+}
+
+#[test]
+fn a_put_is_the_same_whatever_level_packed_it() {
+    let pack = |level: Level, text| level.apply(|| tidemark_keyword::encode(text, "{}"));
+    let (old, new) = (pack(Level::NEWEST, "writ"), pack(Level::REHEARSAL, "writ"));
+    // Version 0.5.0 also put its number before the text.
+    let released = [&[6], &old[1..7], &[6], &old[7..]].concat();
+    assert!(
+        old != new && tidemark_keyword::is_same(&old, &new) && tidemark_keyword::is_same(&old, &released)
+    );
+    assert!(!tidemark_keyword::is_same(&old, &pack(Level::NEWEST, "wit")));
 }
 
 #[test]

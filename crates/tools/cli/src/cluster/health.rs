@@ -1,14 +1,28 @@
 //! `node --health`: what a service manager or a script asks of any node. It needs no key, and shows no filing.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use serde::Serialize;
 use tidemark_env::Env;
 use tidemark_gateway::Gateway;
 use tidemark_map::MapClient;
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+
+/// Callers need no key, so they must not use up the node's file descriptors. Further ones wait in the backlog.
+const MAX_CONNECTIONS: usize = 256;
+/// Each has one request, which may wait 2 s for a gateway's trial search.
+const CONNECTION_TIME: Duration = Duration::from_secs(5);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Health {
@@ -39,7 +53,7 @@ impl Health {
                 get(async |State(node): State<Self>| node.answer(node.check_safe().await)),
             )
             .with_state(self.clone());
-        self.env.spawn(async move { drop(axum::serve(listener, routes).await) });
+        self.env.spawn(serve(listener, routes));
         Ok(())
     }
 
@@ -61,5 +75,23 @@ impl Health {
         let spoken = self.env.spoken();
         let level = spoken.is_known.then(|| spoken.level.number());
         (status, Json(Answer { waiting_for: outcome.err(), version: self.env.program().version(), level }))
+    }
+}
+
+async fn serve(listener: TcpListener, routes: Router) {
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        let service = TowerToHyperService::new(routes.clone());
+        let connection = hyper::server::conn::http1::Builder::new()
+            .keep_alive(false)
+            .serve_connection(TokioIo::new(stream), service);
+        tokio::spawn(async move {
+            let _ = timeout(CONNECTION_TIME, connection).await;
+            drop(place);
+        });
     }
 }

@@ -32,8 +32,7 @@ pub async fn run(Command::Finish { caller }: Command) -> Result<()> {
         let remaining = upgrader.remaining(level, Instant::now() + caller.timeout).await?;
         let progress = match remaining {
             Remaining::FirstShards(shards) if shards.is_empty() => {
-                "Waiting for each partition to have a replica with the new words, or two that are ready."
-                    .into()
+                "Waiting until every partition has a ready replica with the new words.".into()
             }
             Remaining::FirstShards(shards) => {
                 format!("Rebuilding the keyword index first on {}.", shards.join(", "))

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, sync::Arc, time::Duration};
 
-use tidemark_api::{ErrorCode, HoldRequest, SearchRequest, SearchResponse, WarningCode};
+use tidemark_api::{CheckRequest, ErrorCode, HoldRequest, SearchRequest, SearchResponse, WarningCode};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, Index, Level, Program};
 use tidemark_log::LogClient;
@@ -231,4 +231,51 @@ async fn it_is_not_safe_to_stop_a_node_while_another_is_away() {
         within(seconds(20), async || cluster.check_safe_to_stop(&nodes[0]).await).await.unwrap();
         cluster.health().await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_is_read_by_the_same_rules_as_the_filings_that_it_quotes() {
+    let (cluster, client) = loaded(Shape::default()).await;
+    let fields = serde_json::json!({"title": "Brown v. Walker", "citation": "161 U.S. 591"});
+    let text = "The witness was bound to answer when the law would shield him.";
+    let filing =
+        serde_json::json!({"op": "put", "id": filings::id(1), "revision": 2, "text": text, "fields": fields});
+    let session =
+        write(&client, Index::Keyword, serde_json::from_str(&filing.to_string()).unwrap()).await.unwrap();
+    let check = async || {
+        let text = "\"The witness was bound to answer when the law would shield him.\" Brown v. Walker, 161 U.S. 591 (1896).";
+        let request = CheckRequest { text: text.into(), session: Some(session), ..CheckRequest::default() };
+        let answer = client
+            .call(async |gateway| gateway.check(&tidemark_gateway::Caller::local(), request).await)
+            .await
+            .unwrap();
+        serde_json::to_value(&answer.citations[0]).unwrap()
+    };
+    let before = check().await;
+    assert_eq!([&before["status"], &before["quotation"]["status"]], ["found"; 2]);
+    roll(&cluster, &cluster.all(), NEW).await;
+    finish(&cluster).await;
+    assert_eq!(check().await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_recovery_from_before_the_finish_does_not_take_the_level_back() {
+    let (cluster, client) = loaded(Shape { gateways: 1, ..Shape::default() }).await;
+    roll(&cluster, &cluster.all(), NEW).await;
+    let logs = cluster.with_role(Role::Log);
+    let old_disk = cluster.bed.disk(&logs[0]).snapshot();
+    finish(&cluster).await;
+    let session = write(&client, Index::Keyword, filings::put(Index::Keyword, FILINGS.end, 1)).await.unwrap();
+    assert_eq!(count_held(&client, FILINGS.end..FILINGS.end + 1, session).await, 1);
+    sleep(seconds(10)).await;
+
+    logs.iter().for_each(|log| cluster.cut_power(log));
+    cluster.bed.disk(&logs[0]).restore(&old_disk);
+    cluster.boot(&logs[0]);
+    sleep(seconds(10)).await;
+    crate::beyond_the_copies::force_recovery(&cluster, &logs[..1]).await;
+    let answer = within(seconds(60), async || client.search(respelled()).await).await.unwrap();
+    assert!(!answer.hits.is_empty());
+    cluster.check_upgrade_has_ended().await.unwrap();
+    assert_eq!(count_held(&client, 0..FILINGS.end + 1, answer.session).await, FILINGS.count() + 1);
 }

@@ -57,6 +57,15 @@ impl Gateway {
         check_at_most("`text`", request.text.len(), MAX_DRAFT_BYTES, "bytes")?;
         let deadline = Instant::now() + timeout_of(request.timeout_ms())?;
         let _admitted = self.admit(caller)?;
+        self.by_current_rules(request, |request| self.read_and_check(caller, request, deadline)).await
+    }
+
+    async fn read_and_check(
+        &self,
+        caller: &Caller,
+        request: CheckRequest,
+        deadline: Instant,
+    ) -> Result<CheckResponse, ApiError> {
         let Services { views, ring, .. } = self.services()?;
         let read = move || {
             let sent = request.receipt.then(|| to_raw_value(&request).expect("a request is plain data"));
@@ -93,6 +102,7 @@ async fn check(
         session: request.session.unwrap_or_default().0,
         at: request.at.map(|at| at.map(|&commit| Some(commit))).unwrap_or_default(),
         max_staleness_ms: request.max_staleness_ms,
+        rules: Some(tidemark_core::Level::in_force()),
         ..Wanted::within(deadline.saturating_duration_since(Instant::now()))
     };
     reader.pinned(&wanted, |pin| attempt(env, reader.views, draft, pin)).await

@@ -72,8 +72,11 @@ impl Gateway {
             // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
             let era = views.era();
             let warning = since::check(views, &mut request).await?;
-            let mut answer =
-                views.numbered(request, |request| self.search_by_current_rules(reader, request)).await?;
+            let deadline = Instant::now() + check_timeout(&request)?;
+            let search = |request| {
+                self.by_current_rules(request, move |it| self.plan_and_search(reader, it, deadline))
+            };
+            let mut answer = views.numbered(request, search).await?;
             answer.warnings.extend(warning);
             Ok((answer, era))
         };
@@ -81,26 +84,6 @@ impl Gateway {
         match issuer {
             Some(issuer) => Box::pin(issuer.issue(self.env(), answer, era)).await,
             None => Ok(answer),
-        }
-    }
-
-    /// Reads the search again if an upgrade changes the rules under it.
-    async fn search_by_current_rules(
-        &self,
-        reader: Reader<'_>,
-        mut request: SearchRequest,
-    ) -> Result<SearchResponse, ApiError> {
-        let barriers = &self.services()?.views.barriers;
-        let deadline = Instant::now() + check_timeout(&request)?;
-        let program = self.env().program();
-        loop {
-            let (rules, has_barrier) = (barriers.rules(), barriers.seen().is_some());
-            let may_change = program.oldest < program.newest && (rules < program.newest || !has_barrier);
-            let copy = may_change.then(|| Box::new(request.clone()));
-            match (rules.apply_to(self.plan_and_search(reader, request, deadline)).await, copy) {
-                (Err(_), Some(copy)) if barriers.rules() != rules => request = *copy,
-                (outcome, _) => return outcome,
-            }
         }
     }
 

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Part of the stored format.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Sight {
+pub(crate) struct Sight {
     /// How many recoveries had been forced.
     era: u64,
     splits: Splits,

@@ -53,3 +53,14 @@ fn the_last_replica_that_answers_goes_only_if_the_cluster_has_no_other() {
 
     assert_eq!(Cluster::serving(1, 1, "a1").advance(&RAISED).rebuild_first.len(), 1);
 }
+
+#[test]
+fn with_four_replicas_in_three_zones_each_half_outlives_any_zone() {
+    for shards in ["a1 a2 b1 c1", "a1 b1 b2 c1", "a1 b1 c1 c2", "a3 a4 b3 b4 c3"] {
+        let first = Cluster::serving(1, 3, shards).advance(&RAISED).rebuild_first;
+        for is_first in [true, false] {
+            let half = shards.split(' ').filter(|it| first.contains(*it) == is_first);
+            assert!(BTreeSet::from_iter(half.map(|it| &it[..1])).len() >= 2, "{first:?} of {shards}");
+        }
+    }
+}

@@ -8,6 +8,7 @@ mod cold_tombstones;
 mod corrections;
 mod histories;
 mod imports;
+mod levels;
 mod meanwhile;
 mod old_disks;
 mod outages;
