@@ -3,6 +3,9 @@
 use fixedbitset::Block;
 use tidemark_text::{Condition, Pattern, Query, TermId};
 
+/// A pattern's forms are compared in pairs, up to this many. A citation has five.
+const MOST_COMPARED: usize = 16;
+
 #[derive(Clone, PartialEq)]
 pub(super) enum Need {
     /// One of these terms. With none, no row has it.
@@ -47,7 +50,10 @@ impl Need {
             Pattern::Phrase(terms) => run(terms),
             Pattern::Spelled(slots) => {
                 let filled = slots.iter().filter(|slot| !slot.may_be_empty());
-                Self::all(filled.map(|slot| Self::any(slot.spellings.iter().map(run))))
+                Self::all(filled.map(|slot| match slot.spellings.iter().all(|terms| terms.len() > 1) {
+                    true => Self::any_of_alike(slot.spellings.iter().map(run).collect()),
+                    false => Self::any(slot.spellings.iter().map(run)),
+                }))
             }
             Pattern::Either(parts) => Self::any_of_alike(parts.iter().map(Self::terms_of).collect()),
             Pattern::Chain(parts, _) => Self::all(parts.iter().map(Self::terms_of)),
@@ -66,14 +72,31 @@ impl Need {
 
     /// As [`Self::any`], but what all the parts need is asked for once. The orders of one citation share their numbers.
     fn any_of_alike(parts: Vec<Self>) -> Self {
-        let is_shared = |clause: &&Self| parts.iter().all(|part| part.clauses().contains(clause));
+        let is_shared =
+            |clause: &&Self| parts.iter().all(|part| part.clauses().iter().any(|own| own.implies(clause)));
         let shared = Vec::from_iter(parts.iter().take(1).flat_map(Self::clauses).filter(is_shared).cloned());
         let own =
             |part: &Self| Vec::from_iter(part.clauses().iter().filter(|it| !shared.contains(it)).cloned());
-        let own = Vec::from_iter(parts.iter().map(own));
+        let mut own = Vec::from_iter(parts.iter().map(own));
+        // A row that has what a longer part needs has that of a shorter one within it.
+        own.sort_by_key(Vec::len);
+        for place in (1..own.len().min(MOST_COMPARED)).rev() {
+            if own[..place].iter().any(|shorter| shorter.iter().all(|clause| own[place].contains(clause))) {
+                own.remove(place);
+            }
+        }
         let rest = own.iter().all(|clauses| !clauses.is_empty());
         let rest = rest.then(|| Self::any(own.into_iter().map(|clauses| Self::all(clauses.into_iter()))));
         Self::all(shared.into_iter().chain(rest))
+    }
+
+    /// Whether every row that has this plainly has the other.
+    fn implies(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Terms(own), Self::Terms(others)) => own.iter().all(|term| others.contains(term)),
+            (_, Self::Any(parts)) if parts.iter().any(|part| self.implies(part)) => true,
+            _ => self == other,
+        }
     }
 
     fn any(parts: impl Iterator<Item = Self>) -> Self {

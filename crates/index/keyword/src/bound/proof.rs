@@ -1,6 +1,6 @@
 //! A quick way to tell that a row has a citation or a number, which spares most matches the exact test.
 
-use tidemark_text::{Condition, Mark, Pattern, Slot, TermId};
+use tidemark_text::{Mark, Pattern, Slot, TermId};
 
 use super::{
     batch::{Batch, Mask, slots},
@@ -27,17 +27,9 @@ pub(super) struct Check {
 }
 
 impl Proof {
-    pub fn of(condition: &Condition) -> Self {
-        match condition {
-            Condition::Any(parts) if let Some(first) = parts.first() => Self::of(first),
-            Condition::Has(pattern) => Self::of_pattern(pattern),
-            _ => Self::None,
-        }
-    }
-
-    fn of_pattern(pattern: &Pattern) -> Self {
+    pub fn of(pattern: &Pattern) -> Self {
         match pattern {
-            Pattern::Either(parts) if let Some(first) = parts.first() => Self::of_pattern(first),
+            Pattern::Either(parts) if let Some(first) = parts.first() => Self::of(first),
             Pattern::Spelled(slots) => Self::of_slots(slots).unwrap_or(Self::None),
             _ => Self::None,
         }

@@ -2,13 +2,16 @@
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
+use tidemark_text::Query;
 
 use super::{bits, lists::Lists, narrow::SORTED_ONE_IN, scope::Scope};
-use crate::{KeywordSegment, Stop, postings::Sketch};
+use crate::{KeywordSegment, Source, Stop, postings::Sketch};
 
 /// The plain search keeps up to so many of a root's common words apart. With more, too many rows have several, and the
 /// sum of their bounds is too loose.
 pub(crate) const MOST_KEPT_APART: usize = 8;
+/// In longer texts, most rows have several of a root's words.
+const MOST_MEAN_LENGTH: u64 = 200;
 
 /// How many of the `visible` rows have a word of the root.
 pub(crate) fn count_root(
@@ -27,6 +30,16 @@ pub(crate) fn count_root(
     let mut bits = vec![0; visible.as_slice().len()];
     lists.add_sparse_rows(0, Scope::default(), &mut bits, stop)?;
     Ok(bits::count_union(&mut bits, &lists.all_bitmaps(&[0]), visible.as_slice()) as u64)
+}
+
+/// Whether the plain search can pass over most rows for a query with these roots.
+pub(super) fn suit_plain_search(sources: &[Source<'_>], query: &Query) -> bool {
+    let largest = sources.iter().map(|source| source.segment).max_by_key(|segment| segment.rows());
+    let mut roots = query.terms().iter().filter(|term| term.root);
+    largest.is_some_and(|segment| {
+        segment.lengths.total() <= MOST_MEAN_LENGTH * u64::from(segment.rows())
+            && !roots.any(|root| has_many_common_words(segment, root.text.as_bytes()))
+    })
 }
 
 /// Whether the plain search would have to merge all the root's lists.

@@ -74,20 +74,29 @@ impl Sieve {
         match pattern {
             Pattern::Phrase(terms) if terms.len() == 1 => Self::Term(terms[0]),
             Pattern::Phrase(terms) => Self::Route(Route::of_phrase(terms)),
-            Pattern::Spelled(slots) => Self::of_slots(slots),
-            Pattern::Either(parts) => Self::Any(parts.iter().map(Self::of_pattern).collect()),
+            Pattern::Spelled(slots) => Self::of_slots(slots, true),
+            Pattern::Either(parts) => Self::Any(Self::of_forms(parts).collect()),
             Pattern::Chain(sides, connectors) => Self::of_chain(sides, connectors),
         }
     }
 
-    fn of_slots(slots: &[Slot]) -> Self {
+    /// One for each form of a pattern. The first is the usual one.
+    pub fn of_forms(forms: &[Pattern]) -> impl Iterator<Item = Self> {
+        forms.iter().enumerate().map(|(place, form)| match form {
+            Pattern::Spelled(slots) => Self::of_slots(slots, place == 0),
+            _ => Self::of_pattern(form),
+        })
+    }
+
+    fn of_slots(slots: &[Slot], is_usual: bool) -> Self {
         let ends = |slot: &Slot, end: fn(&[TermId]) -> Option<&TermId>| {
             distinct(slot.spellings.iter().filter_map(|terms| end(terms)).copied().collect())
         };
         // Where a citation's numbers are close, the reporter nearly always stands between them, in whichever spelling.
+        // But what tells its rarer orders is their other words, such as `title`.
         let is_fixed = |&place: &usize| slots[place].spellings.len() == 1 && !slots[place].may_be_empty();
         let fixed = Vec::from_iter((0..slots.len()).filter(is_fixed));
-        let pairs = if fixed.len() > 1 && slots.iter().any(|slot| slot.is_page) {
+        let pairs = if is_usual && fixed.len() > 1 && slots.iter().any(|slot| slot.is_page) {
             Vec::from_iter(fixed.windows(2).map(|pair| (pair[0], pair[1])))
         } else {
             Vec::from_iter(pairs(slots.len()))

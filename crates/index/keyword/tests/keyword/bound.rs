@@ -93,6 +93,95 @@ fn the_best_matches_are_those_of_reading_every_text() {
 }
 
 #[test]
+fn crowded_conditions_rank_by_the_common_and_the_rare_words_of_their_roots() {
+    const DOCUMENTS: usize = 20_000;
+    let random = &mut StdRng::seed_from_u64(6);
+    // Each root has two common words and many rare ones. A fifth of the texts have two given roots.
+    let word = |random: &mut StdRng| {
+        let root = ["bail", "lien", "oath", "writ", "tort", "deed", "fine", "jury"].choose(random).unwrap();
+        match random.random_range(0..4) {
+            0 => format!("{root}x{} ", random.random_range(0..200)),
+            1 => format!("{root}s. "),
+            _ => format!("{root} "),
+        }
+    };
+    let text = |_| String::from_iter((0..random.random_range(1..9)).map(|_| word(random)));
+    let texts = Vec::from_iter((0..DOCUMENTS).map(text));
+    let visible = random_flags(random, DOCUMENTS, 0.9);
+    let (exact, whole, split) =
+        (Exact::new(&texts), one_segment(&texts), random_layout(random, &texts, &visible));
+    let (whole, split) = (Searcher::new(&whole, &visible), Searcher::new(&split, &visible));
+    for source in [
+        "bail! AND lien!",
+        "bail! /2 lien!",
+        "(bail! OR oath) /s (lien! OR writ!) NOT tort!",
+        "bail! NOT (bail! +1 deed!)",
+        "bail! +1 lien! +1 (oath! OR writ! OR tort! OR deed! OR fine!)",
+    ] {
+        let query = Query::parse(source, Syntax::Legal).unwrap();
+        let statistics = exact.statistics(&query, &visible);
+        let all = whole.best(&query, usize::MAX);
+        let expected = Vec::from_iter((0..DOCUMENTS).filter(|&n| visible[n] && query.matches(&texts[n])));
+        exact.check(&all, &expected, &query, &statistics);
+        assert_eq!(whole.every_match(&query), expected, "{source}");
+        for share in [1.0, 0.7, 0.05] {
+            let passes = random_flags(random, DOCUMENTS, share);
+            let expected = Vec::from_iter(all.iter().copied().filter(|hit| passes[hit.0]).take(20));
+            for layout in [&whole, &split] {
+                let hits = layout.best_with(Instructions::best(), &query, &statistics, Some(&passes), 20);
+                assert_eq!(hits, expected, "{source}, {share}");
+            }
+        }
+    }
+}
+
+#[test]
+fn each_order_of_a_citation_matches_as_its_text_does() {
+    let random = &mut StdRng::seed_from_u64(7);
+    let orders = [
+        "T U.S.C. § S",
+        "T U. S. C. §§ 5, S",
+        "T United States Code section S",
+        "T U.S.C. §§ 40-50",
+        "U.S.C., Tit. T, § S",
+        "Title T of the United States Code, § S",
+        "Title T, § S, U.S.C.",
+        "section S of title T",
+        "sections S and 9 of Title T",
+        "the title of T men, S in the U.S.C.",
+        "§§ 1, 2",
+    ];
+    let citation = |random: &mut StdRng| {
+        let order = orders.choose(random).unwrap();
+        let part = |word: &str| match word.trim_end_matches(',') {
+            "T" => word.replace('T', ["28", "42", "46"].choose(random).unwrap()),
+            "S" => word.replace('S', ["46", "28", "1983"].choose(random).unwrap()),
+            _ if random.random_bool(0.05) => format!("*692 {word}"),
+            _ => word.to_owned(),
+        };
+        Vec::from_iter(order.split(' ').map(part)).join(" ") + ". Then "
+    };
+    let texts = Vec::from_iter((0..3000).map(|_| citation(random) + &citation(random)));
+    let visible = vec![true; texts.len()];
+    let layout = random_layout(random, &texts, &visible);
+    let searcher = Searcher::new(&layout, &visible);
+    for source in [
+        "28 U.S.C. § 46",
+        "46 U.S.C. § 46",
+        "28 U.S.C. § 46 OR 42 U.S.C. § 1983",
+        "28 U.S.C. § 46 AND 42 U.S.C. § 1983",
+        "28 U.S.C. § 46 OR (men AND 1983) OR code",
+        "28 U.S.C. § 46 /3 then",
+        "then NOT 28 U.S.C. § 46",
+    ] {
+        let query = Query::parse(source, Syntax::Legal).unwrap();
+        let expected = Vec::from_iter((0..texts.len()).filter(|&n| query.matches(&texts[n])));
+        assert!(expected.len() > 10, "{source}");
+        assert_eq!(searcher.every_match(&query), expected, "{source}");
+    }
+}
+
+#[test]
 fn a_short_root_scores_exactly_however_often_a_text_has_it() {
     let random = &mut StdRng::seed_from_u64(2);
     let usual = Vec::from_iter((0..1500).map(|_| text(random)));
