@@ -206,6 +206,7 @@ class Trial:
             if citation["id"]:
                 self.note("real citations called misnamed", citation["status"] == "name_differs", *about)
                 self.note("real citations said to have no such page", "pin" in citation, *about)
+                self.note("real citations said to have another year", "other_year" in citation, *about)
 
     def with_a_changed_word(self, text: str, quotations: list[Quotation]) -> None:
         ways = [(it, new) for it in quotations if (new := changed(text[it.start : it.end], self.rng))]

@@ -51,18 +51,21 @@ class Citation:
     other_quotations: tuple[Quotation, ...] = ()
     pin: Literal["wrong"] | None = None
     """`wrong`, if the case has no such page."""
+    other_year: int | None = None
+    """The filing's year, if the draft's is more than one off."""
 
     @property
     def has_fault(self) -> bool:
         is_misquoted = self.quotation is not None and self.quotation.has_fault
-        return self.status != "found" or self.pin == "wrong" or is_misquoted
+        return self.status != "found" or self.pin == "wrong" or self.other_year is not None or is_misquoted
 
     @classmethod
     def from_json(cls, citation: dict[str, Any]) -> "Citation":
         always = {key: citation[key] for key in ("start", "end", "citation", "status", "id", "title")}
         quotation = Quotation.from_json(citation["quotation"]) if citation["quotation"] else None
         others = tuple(map(Quotation.from_json, citation.get("other_quotations", ())))
-        return cls(**always, quotation=quotation, other_quotations=others, pin=citation.get("pin"))
+        faults = {key: citation.get(key) for key in ("pin", "other_year")}
+        return cls(**always, quotation=quotation, other_quotations=others, **faults)
 
 
 @dataclass(frozen=True, slots=True)

@@ -72,6 +72,9 @@ pub struct CheckedCitation {
     /// `wrong`, if the case has no such page as the draft gives. Otherwise the key is absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pin: Option<PinStatus>,
+    /// The filing's year, if the draft's is more than one off. Otherwise the key is absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub other_year: Option<i16>,
     /// The nearest of its quotations, unless another has a fault.
     pub quotation: Option<CheckedQuotation>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -86,6 +89,7 @@ impl CheckedCitation {
     pub fn has_fault(&self) -> bool {
         self.status != CitationStatus::Found
             || self.pin == Some(PinStatus::Wrong)
+            || self.other_year.is_some()
             || self.quotations().any(CheckedQuotation::has_fault)
     }
 }

@@ -28,12 +28,13 @@ let asked = 0;
 
 const quotationsOf = ({ quotation, other_quotations = [] }) => [quotation, ...other_quotations].filter(Boolean);
 const isMisquoted = ({ status, pin }) => status !== "found" || pin === "wrong";
-const hasFault = (citation) => isMisquoted(citation) || quotationsOf(citation).some(isMisquoted);
+const hasFault = (citation) => isMisquoted(citation) || "other_year" in citation || quotationsOf(citation).some(isMisquoted);
 
-function aboutCitation({ status, pin, title, id, citation }) {
+function aboutCitation({ status, pin, other_year, title, id, citation }) {
   const link = element("a", { href: searchAddress({ q: citation }) }, title?.slice(0, 120) ?? id);
   if (status === "not_found") return ["bad", "Not found"];
   if (status === "name_differs") return ["bad", "Another name: ", link];
+  if (other_year !== undefined) return ["bad", `Wrong year: it is ${other_year} in `, link];
   return pin === "wrong" ? ["bad", "No such page in ", link] : ["good", "Found: ", link];
 }
 

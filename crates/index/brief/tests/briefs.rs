@@ -104,6 +104,9 @@ fn a_quotation_goes_with_the_citation_that_claims_it() {
         (format!("See {a} (holding “Quote”); {b}."), 0),
         (format!("“Quote,” {a}, but not {b}."), 0),
         (format!("{a}. It said:\n\n    Quote.\n\n{b}."), 1),
+        (format!("{a}. It said 'Quote.' {b}."), 1),
+        (format!("As {a} says:\n\n    Quote.\n\nIt is not so in {b}."), 0),
+        (format!("{a}. “Quote.” Planned Parenthood of Se. Pa. v. Casey, 2 U.S. 2."), 1),
         (format!("{a}. It said this.\n\n> Quote.\n\n{b}."), 1),
     ] {
         let counts = Vec::from_iter(read(&draft).citations.iter().map(|it| it.quotations.len()));
@@ -251,6 +254,7 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("New York v. Sullivan", "New York Times Co. v. Sullivan"),
         ("Acme Widget Co. v. Ohio", "Acme Gadget Co. v. Ohio"),
         ("Smith v. Bank of Alabama at Mobile", "Matheson v. Bank of Alabama at Mobile"),
+        ("So it was in Katz. Smith v. United States", "Katz v. United States"),
         ("Smith v. Jones", ""),
     ] {
         assert!(!fits(name, title), "{name}");
@@ -259,6 +263,9 @@ fn a_name_may_be_shortened_but_not_changed() {
     for draft in [
         "In Smith v. Jones, the Court required warnings. 384 U.S. 436, 444 (1966).",
         "Smith v. Jones (1966) 384 U.S. 436.",
+        "384 U.S. 436 (Smith v. Jones).",
+        "384 U.S. 436, Smith v. Jones.",
+        "So the Court said in Miranda. Smith v. Arizona, 384 U.S. 436.",
         "Smith v. Jones, 384 U.S. 436 (1966). It is so. Id. at 444.",
         "Miranda v. Arizona, 384 U.S. 436 (1966). See Smith, 384 U.S. at 444.",
     ] {
@@ -327,6 +334,8 @@ const PIECES: &[&str] = &[
     "“",
     "”",
     "'",
+    "‘",
+    "’",
     ". . .",
     "*",
     "*102",

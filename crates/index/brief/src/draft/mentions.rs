@@ -84,6 +84,7 @@ pub struct Mention {
     pub form: Form,
     pub name: Option<Name>,
     pub pin: Option<Pin>,
+    pub year: Option<i16>,
     /// It has a page that could not be read, as `at 12a` and `at *4` are.
     pub has_odd_pin: bool,
     /// Only a comma parts it from the citation before, so it is of the same case.
@@ -100,6 +101,7 @@ impl Mention {
             form,
             name: None,
             pin: None,
+            year: None,
             has_odd_pin: false,
             is_parallel: false,
         }
@@ -220,7 +222,10 @@ fn read_on(text: &str, mention: &mut Mention, limit: usize) {
         let inside = &text[mention.bytes.end..end - 1];
         *end <= limit && inside.len() < 60 && inside.rsplit([' ', '(']).next().is_some_and(is_year)
     };
-    mention.bytes.end = parenthesis_end(text, mention.bytes.end).filter(is_date).unwrap_or(mention.bytes.end);
+    if let Some(end) = parenthesis_end(text, mention.bytes.end).filter(is_date) {
+        let year = text[..end - 1].rsplit([' ', '(']).next().and_then(|year| year.parse().ok());
+        (mention.year, mention.bytes.end) = (year, end);
+    }
     let ends = std::iter::successors(Some(mention.bytes.end), |&end| parenthesis_end(text, end));
     mention.tail_end = ends.take(8).last().unwrap_or(mention.bytes.end);
 }

@@ -50,6 +50,7 @@ pub struct Citation {
     /// The case must have each: that of a short form, and that of its full citation.
     pub names: Vec<GivenName>,
     pub pin: Option<Pin>,
+    pub year: Option<i16>,
     /// In order.
     pub quotations: Vec<Arc<Quotation>>,
 }
@@ -137,6 +138,7 @@ impl Reader<'_> {
             target: Target::Unknown,
             names,
             pin: mention.pin.clone(),
+            year: mention.year,
             quotations: Vec::new(),
         };
         let earlier = match &mention.form {
@@ -191,15 +193,20 @@ impl Reader<'_> {
         Some(Citation { text, target, names, pin, ..own })
     }
 
-    /// As in `In Miranda v. Arizona, the Court required warnings. 384 U.S. 436.`
+    /// As in `In Miranda v. Arizona, the Court required warnings. 384 U.S. 436.`, or in `384 U.S. 436 (Miranda v. Arizona)`.
     fn name_in_sentence(&self, place: usize) -> Option<&GivenName> {
         let start = self.mentions[place].bytes.start;
         let floor = place.checked_sub(1).map_or(0, |last| self.mentions[last].bytes.end);
         let sentences = self.outline.sentences_in(floor..start.saturating_sub("See, e. g., ".len()));
         let floor = sentences.last().copied().unwrap_or(floor);
-        let first =
-            self.loose_names.get(self.loose_names.partition_point(|name| name.bytes.start < floor))?;
-        (first.bytes.end <= start).then_some(&first.given)
+        let next =
+            |from: usize| self.loose_names.get(self.loose_names.partition_point(|it| it.bytes.start < from));
+        let end = self.mentions[self.outline.last_parallel(place)].bytes.end;
+        let follows = |name: &&Name| {
+            matches!(self.prose.text[end..name.bytes.start].trim(), "," | "(" | ":" | "-" | "–" | "—")
+        };
+        let name = next(end).filter(follows).or(next(floor).filter(|name| name.bytes.end <= start));
+        name.map(|name| &name.given)
     }
 
     /// Whether the full citation at `place` has this name, or gives it as in `(Brown II)`.
@@ -265,6 +272,7 @@ impl Draft {
             Vec::from_iter(unreported.map(|it| (prose.place(&it.bytes), Unchecked::Citation)));
         for marked in &outline.quotations {
             let words = prose.text[marked.clone()].trim_matches(quotes::MARKS).trim();
+            let words = quotes::without_single_marks(&prose.text[marked.clone()]).unwrap_or(words);
             if !words.contains(char::is_alphanumeric) {
                 continue;
             }

@@ -8,6 +8,8 @@ use super::prose::Prose;
 
 /// No party is written longer.
 const PARTY_BYTES: usize = 160;
+/// With its dot.
+const ABBREVIATION_BYTES: usize = 7;
 const VERSUS: &[&str] = &["v", "vs", "versus"];
 /// The words that a name may have in lower case.
 const SMALL_WORDS: &[&str] = &[
@@ -142,39 +144,48 @@ fn tokens_before(text: &str, floor: usize, end: usize) -> Vec<Token<'_>> {
 /// Where the party that ends with the last of the tokens begins.
 fn party_start(prose: &Prose, tokens: &[Token<'_>]) -> Option<usize> {
     let mut first = tokens.len().checked_sub(1)?;
-    let mut after_comma = None;
+    // The nearest places where it begins if the words before are prose.
+    let (mut after_comma, mut after_stop) = (None, None);
     while let [.., before, own] = &tokens[..=first] {
         let is_aside = |token: &Token<'_>| token.text.starts_with('(') && token.text.ends_with(')');
-        let is_abbreviated = before.text.strip_suffix('.').is_some_and(GivenName::is_abbreviation);
         let unopened = Token { text: before.text.trim_start_matches(OPENING_SIGNS), ..*before };
         let is_broken =
             prose.may_continue_word(before.start) && first > 1 && tokens[first - 2].may_be_in_name();
-        let ends_sentence = prose.begins_sentence(own.start) && before.text != "&" && !is_abbreviated;
-        let is_adverb = before.text.ends_with("ly,") || before.is(ORDINALS);
+        let has_comma = before.text.ends_with(',') && !own.is(ENDINGS);
+        let has_stop = prose.begins_sentence(own.start)
+            && !own.is(ENDINGS)
+            && before.text.strip_suffix('.').is_some_and(|word| !GivenName::is_abbreviation(word));
         let goes_on = (unopened.may_be_in_name() || (is_broken && !before.is(LEADS) && !before.is_versus()))
-            && !(is_adverb && before.text.ends_with(',') && !own.is(ENDINGS))
+            && !(has_comma && (before.text.ends_with("ly,") || before.is(ORDINALS)))
+            && !(has_stop
+                && (before.text.len() > ABBREVIATION_BYTES || !before.text.starts_with(char::is_uppercase)))
             && (!own.text.starts_with(OPENING_SIGNS) || is_aside(own))
             && (!before.text.contains(')') || (is_aside(before) && own.is(ENDINGS)))
-            && (!ends_sentence || own.is(ENDINGS))
             && !prose.text[..own.start].ends_with(['\n', '—', '\u{97}']);
         if !goes_on {
             break;
         }
-        if before.text.ends_with(',') && !own.is(ENDINGS) && !tokens[first..].iter().any(|it| it.text == "&")
-        {
+        if has_comma && !tokens[first..].iter().any(|it| it.text == "&") {
             after_comma.get_or_insert(first);
+        }
+        if has_stop {
+            after_stop.get_or_insert(first);
         }
         first -= 1;
     }
-    // `Board of Comm'rs, Wabaunsee Cty.` is one party if it begins a citation. `In Arizona, Smith` is none.
-    let is_in_prose = tokens[..first].last().is_some_and(|before| {
+    // `Board of Comm'rs, Wabaunsee Cty.` and `Planned Parenthood of Se. Pa.` are one party each if they begin a citation.
+    // `In Arizona, Smith` and `the Court. Smith` are none.
+    let lead = tokens[..first].last().filter(|before| {
         let is_signal =
             before.is(&["see", "also", "cf", "e.g", "g", "accord", "citing", "quoting", "compare"]);
         !is_signal && before.text.ends_with(|it: char| it.is_alphanumeric() || it == ',')
     });
-    let first = after_comma
-        .filter(|after| (is_in_prose || tokens[first].is_small()) && after - first <= 3)
-        .unwrap_or(first);
+    let is_in_prose = lead.is_some() || tokens[first].is_small();
+    let is_led = lead.is_some_and(|it| it.is(LEADS)) && !tokens[first].is_small();
+    let after_comma = after_comma.filter(|after| is_in_prose && after - first <= 3);
+    let after_stop =
+        after_stop.filter(|after| (is_in_prose && !is_led) || after - first <= 2 * usize::from(is_in_prose));
+    let first = after_comma.max(after_stop).unwrap_or(first);
     let first = tokens[first..].iter().find(|token| !token.is_small()).or(tokens.last())?;
     let opening = first.text.len() - first.text.trim_start_matches(OPENING_SIGNS).len();
     Some(first.start + opening).filter(|_| opening < first.text.len())

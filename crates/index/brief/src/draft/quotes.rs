@@ -1,4 +1,4 @@
-//! Pairs a draft's double quotation marks.
+//! Pairs a draft's quotation marks.
 
 use std::ops::Range;
 
@@ -40,6 +40,36 @@ fn is_set_apart(text: &str, at: usize) -> bool {
 
 /// The outermost quotations, in order and with their marks.
 pub fn quoted(text: &str) -> Vec<Range<usize>> {
+    let mut all = [in_double_marks(text), in_single_marks(text)].concat();
+    all.sort_by_key(|quotation| quotation.start);
+    all.dedup_by(|inner, outer| inner.start < outer.end);
+    all
+}
+
+const SINGLE_MARKS: [char; 4] = ['\'', '‘', '’', '`'];
+
+pub fn without_single_marks(quotation: &str) -> Option<&str> {
+    Some(quotation.strip_prefix(SINGLE_MARKS)?.strip_suffix(SINGLE_MARKS)?.trim())
+}
+
+/// Such a mark is an apostrophe too. So it closes no quotation after an `s` or within a word.
+fn in_single_marks(text: &str) -> Vec<Range<usize>> {
+    let (mut all, mut open) = (Vec::new(), None);
+    for (at, mark) in text.match_indices(['\'', '‘', '’', '`', '\n']) {
+        let (before, after) = (&text[..at], &text[at + mark.len()..]);
+        let is_led = before.is_empty() || before.ends_with([' ', '\n', '(']);
+        if mark == "\n" {
+            open = None;
+        } else if is_led && mark != "’" && after.starts_with(|it: char| it.is_alphabetic() || it == '[') {
+            open = Some(at);
+        } else if !after.starts_with(char::is_alphanumeric) && !before.ends_with('s') {
+            all.extend(open.take().map(|start| start..at + mark.len()));
+        }
+    }
+    all
+}
+
+fn in_double_marks(text: &str) -> Vec<Range<usize>> {
     let (mut all, mut open) = (Vec::<Range<usize>>::new(), Vec::<usize>::new());
     // A quotation goes on into the next paragraph if that begins with a mark, or if a page's end only seemed to end one.
     let mut is_past_paragraph = false;
@@ -85,6 +115,7 @@ mod tests {
     fn a_stray_mark_spoils_no_other_quotation() {
         for (text, expected) in [
             (r#"a 12" pipe, "one" and "two""#, vec![r#""one""#, r#""two""#]),
+            ("The States' law, 'it's \"so\",' said “a ‘b’ c”", vec!["'it's \"so\",'", "“a ‘b’ c”"]),
             ("“lost. He said “one”.", vec!["“one”"]),
             (r#"He said "a "b" c" and " 'd' " too"#, vec![r#""a "b" c""#, r#"" 'd' ""#]),
             ("\"One.\n\"Two.\" So", vec!["\"One.\n\"Two.\""]),

@@ -113,9 +113,12 @@ impl<'a> Outline<'a> {
             (0..mentions.len()).filter(|&it| !is_within(quotations, mentions[it].bytes.start)).collect();
 
         let cited = Vec::from_iter(mentions.iter().map(|mention| mention.bytes.clone()));
+        let is_led_quotation = |at: usize| prose.text[..at].ends_with(":\n") && is_within(quotations, at + 1);
         let starts = prose.sentences().iter().copied();
-        let mut sentences =
-            Vec::from_iter(starts.filter(|&at| !is_within(quotations, at) && !is_within(&cited, at)));
+        let mut sentences = Vec::from_iter(
+            starts
+                .filter(|&at| !is_within(quotations, at) && !is_within(&cited, at) && !is_led_quotation(at)),
+        );
         // The dot of `Id.` ends a sentence too.
         let ends = mentions.iter().map(|mention| mention.bytes.end).filter(|&end| {
             prose.text[..end].ends_with('.') && !prose.text[end..].trim_start().starts_with([',', ';', '('])
@@ -168,9 +171,30 @@ impl<'a> Outline<'a> {
                 blocks.push(block);
             }
         }
+        blocks.extend(self.blocks_after_citations(&blocks));
+        blocks.sort_by_key(|block| block.start);
         self.quotations.retain(|inner| !is_within(&blocks, inner.start));
         self.quotations.extend(blocks);
         self.quotations.sort_by_key(|quotation| quotation.start);
+    }
+
+    /// The paragraphs that are set off after one such as `As Miranda, 384 U.S. at 444, explains:`, and are none of the `known`.
+    fn blocks_after_citations(&self, known: &[Range<usize>]) -> Vec<Range<usize>> {
+        let cites = |bytes: &Range<usize>| {
+            let next = self.mentions.get(self.mentions.partition_point(|it| it.bytes.start < bytes.start));
+            next.is_some_and(|it| it.bytes.start < bytes.end)
+        };
+        let pairs = self.prose.paragraphs.windows(2).filter(|pair| {
+            let (lead, block) = (&pair[0], &pair[1]);
+            (block.is_marked || block.indent > lead.indent)
+                && self.prose.text[lead.bytes.clone()].ends_with(':')
+                && cites(&lead.bytes)
+                && !cites(&block.bytes)
+                && [known, &self.quotations].iter().all(|others| {
+                    !is_within(others, block.bytes.start + 1) && !is_within(others, block.bytes.end)
+                })
+        });
+        pairs.map(|pair| pair[1].bytes.clone()).collect()
     }
 
     /// The last of the citations that are parallel to this one.
@@ -206,6 +230,9 @@ impl<'a> Outline<'a> {
     pub fn source_of(&self, quotation: &Range<usize>) -> Option<Source> {
         let Self { prose: Prose { text, .. }, mentions, own, owners, .. } = self;
         let is_long = text[quotation.clone()].split([' ', '\n']).nth(LEAST_SURE_WORDS - 1).is_some();
+        // A block that no citation follows may be the writer's own list.
+        let has_marks = !text[quotation.clone()].starts_with(char::is_alphanumeric)
+            && !text[quotation.clone()].starts_with(['(', '[']);
         let split = own.partition_point(|&place| mentions[place].bytes.start < quotation.start);
         let mut around = std::iter::successors(own[..split].last().copied(), |&place| owners[place]).take(16);
         if let Some(owner) = around.clone().find(|&place| quotation.start < mentions[place].tail_end) {
@@ -214,7 +241,8 @@ impl<'a> Outline<'a> {
         let earlier = around
             .find(|&place| owners[place].is_none())
             .filter(|&place| self.sentences_in(mentions[place].tail_end..quotation.start).is_empty());
-        let earlier = earlier.map(|it| Source { mention: self.first_parallel(it), is_sure: is_long });
+        let earlier =
+            earlier.map(|it| Source { mention: self.first_parallel(it), is_sure: is_long && has_marks });
 
         let Some(&next) = own.get(split) else { return earlier };
         let (lead, signal) = signal_before(text, mentions[next].bytes.start);

@@ -130,12 +130,14 @@ impl Draft {
             CitationStatus::NotFound => "NOT FOUND",
             CitationStatus::NameDiffers => "NAME DIFFERS",
             CitationStatus::Found if citation.pin == Some(PinStatus::Wrong) => "NO SUCH PAGE",
+            CitationStatus::Found if citation.other_year.is_some() => "WRONG YEAR",
             CitationStatus::Found => "found",
         };
         let mut what = self.excerpt(citation.start, citation.end);
         if let Some(id) = &citation.id {
             let title = on_one_line(citation.title.as_deref().unwrap_or("a filing with no title"));
-            what += &format!(" → {title} [{id}]");
+            let year = String::from_iter(citation.other_year.map(|year| format!(" ({year})")));
+            what += &format!(" → {title}{year} [{id}]");
         }
         let own = [self.line(citation.start), verdict.into(), what];
         [own].into_iter().chain(citation.quotations().flat_map(|it| self.quotation_rows(it))).collect()

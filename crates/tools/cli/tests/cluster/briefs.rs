@@ -9,10 +9,10 @@ use crate::{
 
 pub const DRAFT: &str = "Les règles. “[T]he rule applies to every officer.” Harlow v. Venn, 512 U.S. 100, 101 (1994). \
     It “protects no one at all.” Id. at 102.\n\n“No officer should escape.” Harlow, 512 U.S. at 101. \
-    See Smith v. Jones, 392 U.S. 1 (1968); Varghese v. China Southern Airlines, 925 F.3d 1339 (11th Cir. 2019).";
+    See Smith v. Jones, 392 U.S. 1 (1993); Varghese v. China Southern Airlines, 925 F.3d 1339 (11th Cir. 2019).";
 
 pub fn case(id: &str, title: &str, citations: &[&str], text: &str) -> Filing {
-    let fields = json!({"title": title, "citation": citations, "docket": id});
+    let fields = json!({"title": title, "citation": citations, "docket": id, "filed": "1994-05-02"});
     Filing { id: id.into(), text: text.into(), fields, ..Filing::ranked(0) }
 }
 
@@ -56,10 +56,11 @@ async fn each_citation_quotation_and_page_of_a_draft_is_judged() {
     assert_eq!(answer["citations"][2]["quotation"]["part"], "dissent");
 
     let text = "“It protects nobody at all,” and “applies to every officer.” Harlow, 512 U.S. at 101. See 512 U.S. at 102; \
-        512 U.S. at 300; Harlow v. Venn, 512 U.S. 100, 900. He said “that is all there is.”";
+        512 U.S. at 300; Harlow v. Venn, 512 U.S. 100, 900 (1984). He said “that is all there is.”";
     let odd = check(&cluster, json!({"text": text})).await;
     assert_eq!(each(&odd, "/status"), json!(["found", "found", "not_found", "found"]));
     assert_eq!(each(&odd, "/pin"), json!([null, null, null, "wrong"]));
+    assert_eq!(each(&odd, "/other_year"), json!([null, null, null, 1994]));
     let both = ["/quotation/status", "/other_quotations/0/status"].map(|it| each(&odd, it)[0].clone());
     assert_eq!(
         (both, &odd["unchecked"][0]["kind"]),

@@ -27,6 +27,7 @@ pub struct Candidate {
     /// Its own, in the reporter that the draft cites.
     pub citation: String,
     title: Option<String>,
+    year: Option<i16>,
 }
 
 /// A filing, and what its text says of the citations at some places of the draft.
@@ -50,6 +51,7 @@ pub fn choose(draft: &Draft, shelf: &Shelf, cases: &[Case], places: &[usize]) ->
         key: cases[place].key,
         citation: shelved.citation(place).into(),
         title: cases[place].titles.first().cloned(),
+        year: cases[place].year,
     };
     let one = |place| Meant { candidates: vec![candidate(place)], ..Meant::default() };
     let meant = |citation| match shelved.resolve(citation) {
@@ -142,6 +144,7 @@ pub fn report(
             id: None,
             title: None,
             pin: None,
+            other_year: None,
             quotation: None,
             other_quotations: citation
                 .quotations
@@ -156,6 +159,9 @@ pub fn report(
             finding.citation = candidate.citation.clone();
             (finding.id, finding.title) = (Some(filing.id.clone()), candidate.title.clone());
             finding.pin = (verdict.has_pages == Some(false)).then_some(PinStatus::Wrong);
+            // Old cases are cited by their term, which may be the year before.
+            finding.other_year =
+                candidate.year.filter(|&own| citation.year.is_some_and(|it| it.abs_diff(own) > 1));
             finding.other_quotations = verdict.quotations;
         }
         let mut sure = citation.quotations.iter().map(|it| it.is_sure);
