@@ -93,7 +93,7 @@ impl Paged {
     pub fn with_rows(&self, rows: &[u32], width: usize) -> &[u8] {
         /// Rows that are tested together, in a few SIMD steps.
         const GROUP: usize = 16;
-        let Some(&first) = rows.first().filter(|_| self.file.is_some()) else { return &self.bytes };
+        let Some(&first) = rows.first().filter(|_| self.noted_file().is_some()) else { return &self.bytes };
         // Rows less than a block apart are noted as one stretch, since there is no block between them.
         let (mut stretch, near) = (first..first, (BLOCK_BYTES / width.max(1)).max(1) as u32);
         let note = |rows: &Range<u32>| self.read(rows.start as usize * width..rows.end as usize * width);
@@ -161,8 +161,13 @@ impl Paged {
     /// Notes a part of [`Self::unnoted`].
     #[inline]
     pub fn note(&self, part: &[u8]) {
-        if let Some(file) = &self.file {
+        if let Some(file) = self.noted_file() {
             file.note(part);
         }
+    }
+
+    #[inline]
+    fn noted_file(&self) -> Option<&Arc<GuardedFile>> {
+        self.file.as_ref().filter(|file| !file.needs_no_notes())
     }
 }

@@ -1,10 +1,14 @@
 //! What the guard verifies, and when.
 
-use std::sync::Arc;
+use std::{
+    cell::Cell,
+    sync::{Arc, Once, OnceLock},
+};
 
 use tidemark_env::{Disk, MemoryDisk};
 use tidemark_segment::{
     Guard, GuardedFile, Paged, SectionWriter, Sections, checked, checked_apart, checked_in_order,
+    verify_reads,
 };
 
 const BLOCK: usize = 512;
@@ -117,4 +121,96 @@ fn a_long_job_answers_for_what_went_bad_after_it_was_noted() {
         }
         assert_eq!(guard.damaged(), Some("file"));
     }
+}
+
+/// Returns how often the job was begun.
+fn runs_of(guard: &Arc<Guard>, job: impl Fn()) -> usize {
+    let mut runs = 0;
+    checked(|| {
+        guard.trusting(|| {
+            runs += 1;
+            job()
+        })
+    });
+    runs
+}
+
+#[test]
+fn a_trusting_job_is_refused_exactly_if_one_of_its_blocks_goes_bad_before_its_end() {
+    let damages = [MemoryDisk::rot_bit, MemoryDisk::flip_bit];
+    for (damage, bad) in damages.into_iter().flat_map(|damage| [(damage, 0), (damage, 1)]) {
+        for step in 0..3 {
+            let disk = disk_with_file(true);
+            let ((guard, _file, rows), next) = (open(&disk).unwrap(), Cell::new(0));
+            assert_eq!(runs_of(&guard, || _ = rows.read(0..1)), 1);
+            let take_step = || {
+                if next.replace(next.get() + 1) == step {
+                    damage(&disk, "file", 8 * (bad * BLOCK) as u64).unwrap();
+                }
+            };
+            take_step();
+            let runs = runs_of(&guard, || {
+                take_step();
+                rows.with_rows(&[3], 8);
+                take_step();
+            });
+            assert_eq!((runs, guard.damaged().is_some()), (2, bad == 0), "step {step}");
+        }
+    }
+}
+
+#[test]
+fn an_overtaken_job_shares_nothing_until_damage_is_recorded() {
+    let disk = disk_with_file(true);
+    let (guard, _file, rows) = open(&disk).unwrap();
+    let (once, was_found) = (Once::new(), OnceLock::new());
+    let runs = runs_of(&guard, || {
+        once.call_once(|| disk.rot_bit("file", 0).unwrap());
+        rows.read(0..1);
+        verify_reads();
+        was_found.get_or_init(|| guard.damaged().is_some());
+    });
+    assert_eq!((runs, was_found.get()), (2, Some(&true)));
+}
+
+#[test]
+fn a_job_apart_takes_notes_within_a_trusting_one() {
+    let disk = disk_with_file(true);
+    let ((guard, _file, rows), once, was_found) = (open(&disk).unwrap(), Once::new(), OnceLock::new());
+    runs_of(&guard, || {
+        once.call_once(|| disk.rot_bit("file", 0).unwrap());
+        checked_apart(|| rows.read(0..1).len());
+        was_found.get_or_init(|| guard.damaged().is_some());
+    });
+    assert_eq!(was_found.get(), Some(&true));
+}
+
+#[test]
+fn a_file_that_is_closed_after_a_page_in_overtakes_its_job() {
+    let disk = disk_with_file(true);
+    let (guard, file, rows) = open(&disk).unwrap();
+    let open = Cell::new(Some((file, rows)));
+    let runs = runs_of(&guard, || {
+        disk.rot_bit("file", 0).unwrap();
+        open.take().inspect(|(_, rows)| _ = rows.read(0..1));
+    });
+    assert_eq!(runs, 2);
+}
+
+#[test]
+fn few_jobs_run_twice_however_often_pages_come_in() {
+    let disk = disk_with_file(true);
+    let (guard, file, rows) = open(&disk).unwrap();
+    let run = |pages_in: bool| {
+        file.verify_cached();
+        let once = Once::new();
+        runs_of(&guard, || {
+            rows.read(0..1);
+            once.call_once(|| _ = pages_in.then(|| disk.rot_bit("other", 0).unwrap()));
+        })
+    };
+    let second_runs = (0..10_000).filter(|_| run(true) == 2).count();
+    assert!((1..200).contains(&second_runs), "{second_runs}");
+    (0..1000).for_each(|_| assert_eq!(run(false), 1));
+    assert_eq!(run(true), 2, "jobs trust again");
 }

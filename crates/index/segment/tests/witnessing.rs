@@ -68,6 +68,22 @@ fn a_much_verified_window_is_spared_until_it_leaves_memory_or_another_program_us
         assert_eq!(verified_by_reading(5 * MIB), READ_BYTES, "a window that was never read is not trusted");
         assert!(comes_to_be_spared(6 * MIB), "the last window is short");
 
+        // Such a window needs no notes either, however many other pages come in.
+        let runs_of_trusting = |meanwhile: &dyn Fn()| {
+            let (mut runs, before) = (0, guard.verified_bytes());
+            let mut job = || {
+                runs += 1;
+                meanwhile();
+                std::hint::black_box(rows.read(3 * MIB..3 * MIB + READ_BYTES).to_vec());
+            };
+            checked(|| guard.trusting(&mut job));
+            (runs, (guard.verified_bytes() - before) as usize)
+        };
+        let stray = || assert!((0..1000).any(|_| page_in()));
+        assert!((0..10).any(|_| comes_to_be_spared(3 * MIB) && runs_of_trusting(&stray) == (1, 0)));
+        assert_eq!(runs_of_trusting(&|| evict(&raw, path.to_str().unwrap())), (2, READ_BYTES));
+        assert!(comes_to_be_spared(3 * MIB));
+
         evict(&raw, path.to_str().unwrap());
         assert_eq!(verified_by_reading(3 * MIB), READ_BYTES);
         assert!(comes_to_be_spared(3 * MIB));

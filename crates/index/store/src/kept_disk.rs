@@ -59,6 +59,10 @@ impl Disk for KeptDisk {
         self.disk.foreign_writes()
     }
 
+    fn foreign_uses(&self) -> u64 {
+        self.disk.foreign_uses()
+    }
+
     fn page_ins(&self) -> Option<u64> {
         self.disk.page_ins()
     }

@@ -383,6 +383,10 @@ impl Disk for MemoryDisk {
         self.0.lock().foreign_writes
     }
 
+    fn foreign_uses(&self) -> u64 {
+        self.foreign_writes()
+    }
+
     fn page_ins(&self) -> Option<u64> {
         Some(self.0.lock().page_ins)
     }

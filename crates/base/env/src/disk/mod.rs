@@ -71,6 +71,9 @@ pub trait Disk: Send + Sync {
     /// Rises when a watched file is written to. Asking brings every [`Watch`] up to date, and does not block.
     fn foreign_writes(&self) -> u64;
 
+    /// Rises whenever another program's use changes the epoch of any [`Watch`].
+    fn foreign_uses(&self) -> u64;
+
     /// Rises before a mapped page that this process reads from a device can be seen. Nothing, if that cannot be
     /// told just now. It takes a few microseconds.
     fn page_ins(&self) -> Option<u64>;

@@ -139,6 +139,10 @@ impl Disk for RealDisk {
         self.watcher.foreign_writes()
     }
 
+    fn foreign_uses(&self) -> u64 {
+        self.watcher.foreign_uses()
+    }
+
     fn page_ins(&self) -> Option<u64> {
         page_ins::count()
     }

@@ -62,6 +62,7 @@ mod system {
         /// Set while events have left the queue and have not reached their watches.
         is_draining: AtomicBool,
         writes: AtomicU64,
+        uses: AtomicU64,
     }
 
     impl Watcher {
@@ -99,6 +100,10 @@ mod system {
             self.writes.load(SeqCst)
         }
 
+        pub fn foreign_uses(&self) -> u64 {
+            self.uses.load(SeqCst)
+        }
+
         fn drain(&self, queue: &OwnedFd, watches: &mut BTreeMap<i32, Weak<Watch>>) {
             self.is_draining.store(true, SeqCst);
             let mut buffer = [MaybeUninit::uninit(); 4096];
@@ -126,6 +131,7 @@ mod system {
             } else if !event.contains(ReadFlags::ACCESS) {
                 watch.is_exposed.store(event.contains(ReadFlags::OPEN), SeqCst);
             }
+            self.uses.fetch_add(1, SeqCst);
         }
     }
 }
@@ -145,6 +151,10 @@ mod system {
         }
 
         pub fn foreign_writes(&self) -> u64 {
+            0
+        }
+
+        pub fn foreign_uses(&self) -> u64 {
             0
         }
     }

@@ -39,13 +39,14 @@ impl<T, Draft: Default> Gradual<T, Draft> {
             if self.is_made() {
                 continue;
             }
-            let made = step(draft.get_or_insert_default());
-            // Other searches rely on what this one has read.
+            // Other searches rely on what this one has read, so the draft goes back only once that is verified.
+            let mut own = draft.take().unwrap_or_default();
+            let made = step(&mut own);
             tidemark_segment::verify_reads();
             if let Some(made) = made {
-                *draft = None;
                 return Ok(self.made.get_or_init(|| made.into()));
             }
+            *draft = Some(own);
             MutexGuard::unlock_fair(draft);
             stop()?;
         }

@@ -19,6 +19,7 @@ use super::{
     locking::Window,
     marks::Marks,
     paging::{LastUses, PAGE_BYTES, WINDOW_BYTES},
+    trust::TrustedWindows,
     witnessing::Witnessed,
 };
 use crate::prefetch;
@@ -31,6 +32,7 @@ pub struct GuardedFile {
     pub(super) guard: Arc<Guard>,
     /// By this, a job finds its notes on the file quickly. Two open files seldom share one.
     pub(super) number: u8,
+    pub(super) trusted: TrustedWindows,
     pub(super) uncached: Option<Uncached>,
     pub(super) last_uses: LastUses,
     pub(super) windows: Box<[Window]>,
@@ -62,6 +64,7 @@ impl GuardedFile {
         let file = Arc::new(Self {
             guard: guard.clone(),
             number: guard.opened_files.fetch_add(1, Relaxed) as u8,
+            trusted: TrustedWindows::new(bytes.len()),
             uncached,
             last_uses: LastUses::new(bytes.len()),
             windows: (0..bytes.len().div_ceil(WINDOW_BYTES)).map(|_| Window::default()).collect(),
@@ -74,6 +77,7 @@ impl GuardedFile {
             checksums,
             all_verified: NEVER.into(),
         });
+        guard.trust.add(&file);
         if file.uncached.is_some() {
             guard.opened.lock().push(Arc::downgrade(&file));
         }
@@ -152,6 +156,7 @@ impl GuardedFile {
         }
         if is_whole {
             self.all_verified.store(epoch.unwrap_or(NEVER), Relaxed);
+            self.guard.trust.note_news();
         }
         is_whole
     }

@@ -37,5 +37,6 @@ impl Guard {
         let mut restorer = Restorer::new(bytes, room);
         admit_most_verified(&files, |file, number| restorer.make_whole(file, number));
         restorer.go_round(&files, &mut fitting.next_restored);
+        self.trust.note_news();
     }
 }

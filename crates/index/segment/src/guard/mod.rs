@@ -11,6 +11,7 @@
 //!
 //! [`fitting`] decides what is kept in memory, by [`locking`], [`favouring`] or [`restoring`]. [`paging`] and [`pass`] read the rest.
 //! While pages keep coming in, [`witnessing`] proves that most of what jobs read is not among them.
+//! A search takes no notes on what is known to be sound: see [`trust`].
 //!
 //! A read outside any job, as on a thread that a job has started, is verified on the spot. That is safe, but slower.
 
@@ -24,6 +25,7 @@ mod paging;
 mod pass;
 mod reads;
 mod restoring;
+mod trust;
 mod witnessing;
 
 use std::{
@@ -70,6 +72,7 @@ pub struct Guard {
     /// Held through [`Self::fit_to_memory`].
     fitting: Mutex<Fitting>,
     busy: Busy,
+    trust: trust::Trust,
 }
 
 /// Counts that many threads change while data is paged in, kept away from what every read looks at.
@@ -88,8 +91,20 @@ impl Guard {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let busy = Busy { last_page_ins: disk.page_ins().unwrap_or(0).into(), ..Busy::default() };
         let (damaged, tick, is_paging, opened_files, is_memory_short, opened, fitting) = Default::default();
-        let level = Level::in_force();
-        Self { disk, level, damaged, tick, is_paging, opened_files, is_memory_short, opened, fitting, busy }
+        let (level, trust) = (Level::in_force(), Default::default());
+        Self {
+            disk,
+            level,
+            damaged,
+            tick,
+            is_paging,
+            opened_files,
+            is_memory_short,
+            opened,
+            fitting,
+            busy,
+            trust,
+        }
     }
 
     /// The path of the first such file.

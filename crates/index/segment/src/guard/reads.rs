@@ -14,6 +14,7 @@ use super::{
     locking::CHECKS_A_SAMPLE,
     paging::{PAGE_BYTES, WINDOW_BYTES},
     pass::Pass,
+    trust,
 };
 
 /// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in
@@ -55,7 +56,7 @@ impl GuardedFile {
     /// Notes that this thread's job reads `part`, which lies in the file.
     #[inline(never)]
     pub(crate) fn note(self: &Arc<Self>, part: &[u8]) {
-        if !part.is_empty() {
+        if !part.is_empty() && !self.needs_no_note(part) {
             READS.with_borrow_mut(|reads| reads.note(self, part));
         }
     }
@@ -222,7 +223,9 @@ pub fn checked<T>(job: impl FnOnce() -> T) -> T {
     }
     READS.with_borrow_mut(|reads| reads.jobs += 1);
     let _running = Running;
-    job()
+    let result = job();
+    trust::unwind_if_overtaken();
+    result
 }
 
 /// Runs a small job within another, and verifies only what it reads itself. So it must note all that it uses.
@@ -246,11 +249,14 @@ fn apart<T>(own: Reads, job: impl FnOnce() -> T) -> T {
         }
     }
     let _outer = SetAside(READS.replace(own));
-    checked(job)
+    trust::distrusting(|| checked(job))
 }
 
 /// Verifies what this thread's job has read so far. Call it before sharing anything made from that.
+///
+/// A [trusting](Guard::trusting) job may be unwound from here, so nothing that it has made may be within others' reach yet.
 pub fn verify_reads() {
+    trust::unwind_if_overtaken();
     READS.with_borrow_mut(|reads| reads.verify(true));
 }
 

@@ -90,22 +90,37 @@ impl Witnessed {
         foreign_uses: Option<u64>,
     ) -> Vec<Range<usize>> {
         let Some((epoch, foreign_uses)) = epoch.zip(foreign_uses) else { return runs };
-        if self.surveyed.load(SeqCst) != epoch {
-            let survey_cost =
-                SURVEY_COST + self.windows.len() + SMALL_PAGES_COST * self.small_windows.load(Relaxed);
-            if runs.iter().map(|run| RUN_COST + run.len()).sum::<usize>() < survey_cost || !self.survey(epoch)
-            {
-                return runs;
-            }
+        let saving = || runs.iter().map(|run| RUN_COST + run.len()).sum::<usize>();
+        if self.surveyed.load(SeqCst) != epoch && (saving() < self.survey_cost() || !self.survey(epoch)) {
+            return runs;
         }
         let parts = runs.iter().flat_map(by_window);
-        let doubted = parts.filter(|(number, _)| self.windows[*number].verified.load(SeqCst) != foreign_uses);
+        let doubted = parts.filter(|(number, _)| !self.has(*number, foreign_uses));
         Vec::from_iter(doubted.map(|(number, part)| {
             if self.spent[number].load(Relaxed) < ADMISSION_COST {
                 self.spent[number].fetch_add(RUN_COST + part.len(), Relaxed);
             }
             part
         }))
+    }
+
+    /// Whether a window is as it was verified, in an epoch that has been surveyed.
+    pub fn has(&self, number: usize, foreign_uses: u64) -> bool {
+        self.windows[number].verified.load(SeqCst) == foreign_uses
+    }
+
+    /// Sees that `epoch` has been surveyed, and tells `charge` what that cost. False, if it could not look.
+    pub fn confirm(&self, epoch: u64, charge: impl FnOnce(usize)) -> bool {
+        if self.surveyed.load(SeqCst) == epoch {
+            return true;
+        } else if self.witness.get().is_some() {
+            charge(self.survey_cost());
+        }
+        self.survey(epoch)
+    }
+
+    fn survey_cost(&self) -> usize {
+        SURVEY_COST + self.windows.len() + SMALL_PAGES_COST * self.small_windows.load(Relaxed)
     }
 
     /// Stops trusting the windows that have lost a page. False, if it could not look.

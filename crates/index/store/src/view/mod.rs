@@ -121,6 +121,20 @@ impl Reader<'_> {
 }
 
 impl Store {
+    /// As [`Self::with_view`], but [trusting](tidemark_segment::Guard::trusting) if the job `is_short`. A long one would too
+    /// often have to be run again.
+    pub(crate) fn with_trusted_view<T>(
+        &self,
+        view: View,
+        is_short: bool,
+        mut answer: impl FnMut(&Reader<'_>) -> Result<T, Halt>,
+    ) -> Result<T, ReadError> {
+        self.with_view(
+            view,
+            |reader| if is_short { self.guard.trusting(|| answer(reader)) } else { answer(reader) },
+        )
+    }
+
     pub(crate) fn with_view<T>(
         &self,
         view: View,

@@ -150,6 +150,10 @@ impl Disk for InterruptingDisk {
         self.0.foreign_writes()
     }
 
+    fn foreign_uses(&self) -> u64 {
+        self.0.foreign_uses()
+    }
+
     fn page_ins(&self) -> Option<u64> {
         self.0.page_ins()
     }
