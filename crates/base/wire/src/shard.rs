@@ -189,13 +189,6 @@ calls! {
     423 Control: WatchProgress => (Progress, Load);
 }
 
-/// Gathers, and fetches the few candidates that are likeliest to be on the first page.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GatherHits {
-    pub gather: Gather,
-    pub hits: u8,
-}
-
 /// A [`GetDocument`] that names no document. Its reply is small, so it can share a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetGaps(pub GetDocument);

@@ -150,7 +150,8 @@ pub(crate) fn prefetch(stored: &[u8]) {
     (0..stored.len().min(1024) + 63).step_by(64).for_each(|at| crate::encoding::prefetch(stored, at));
 }
 
-pub(crate) fn decompress(stored: &[u8]) -> Result<String, Damaged> {
+/// A text, from the bytes that are stored for it.
+pub fn decompress(stored: &[u8]) -> Result<String, Damaged> {
     let frame = frame_of(stored);
     let size = unpacked_bytes(frame)?;
     let text = UNPACKER.with_borrow_mut(|unpacker| unpacker.unpack(frame, size));

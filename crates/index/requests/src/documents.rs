@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
     Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, Revision, Settled, View,
@@ -9,7 +10,7 @@ use tidemark_core::{
 use tidemark_text::{Query, Snippet};
 use tidemark_vector::Vectors;
 
-use crate::{GapsWanted, OldestGaps};
+use crate::{GapsWanted, Gather, OldestGaps};
 
 /// Asks for the hits of one page. A document that is not eligible in `view` comes back as `None`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +31,17 @@ pub struct Fetched {
     /// A JSON object.
     pub fields: String,
     pub snippet: Option<Snippet>,
+    /// Under [`GatherHits::with_texts`], the text as it is stored, if it is short.
+    pub packed_text: Option<Bytes>,
+}
+
+/// Gathers, and fetches the few candidates that are likeliest to be on the first page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatherHits {
+    pub gather: Gather,
+    pub hits: u8,
+    /// Snippets are too dear to make on the off chance, so the gateway makes those that it shows.
+    pub with_texts: bool,
 }
 
 /// Asks every partition for its oldest gaps, and the one that holds `key` for the document.

@@ -15,10 +15,6 @@ use tidemark_wire::shard::{
 use super::batches::{Job, Routes};
 use crate::{shard::Shard, usage::Work};
 
-/// The hits that go with a gather are read in lots, until their fields have this many bytes. The gateway asks for the rest.
-const HITS_AT_ONCE: usize = 16;
-const ENOUGH_HIT_BYTES: usize = 32 << 10;
-
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     let routes = Routes { router, shard };
     routes.add::<Prepare>(
@@ -151,27 +147,8 @@ fn fetch(call: &Fetch, job: Job<'_>) -> Result<<Fetch as Call>::Reply, ReadError
 }
 
 fn gather_hits(call: &GatherHits, job: Job<'_>) -> Result<<GatherHits as Call>::Reply, ReadError> {
-    let (gathered, hits) = (gather(&call.gather, job)?, usize::from(call.hits));
-    // Without token vectors those scores are all zero, and the one stage's ranks decide.
-    let stages = [&gathered.keyword, &gathered.dense];
-    let mut best = Vec::from_iter(stages.into_iter().flat_map(|stage| stage.candidates.iter().zip(0u32..)));
-    best.sort_unstable_by(|a, b| b.0.token_score.total_cmp(&a.0.token_score).then(a.1.cmp(&b.1)));
-    let mut keys = Vec::with_capacity(hits);
-    for (candidate, _) in best {
-        if keys.len() < hits && !keys.contains(&candidate.key) {
-            keys.push(candidate.key);
-        }
-    }
-    let mut found = Vec::with_capacity(keys.len());
-    let mut bytes = 0;
-    for keys in keys.chunks(HITS_AT_ONCE) {
-        let wanted = Fetch { view: call.gather.view, keys: keys.to_vec(), snippets: None };
-        let hits = fetch(&wanted, job)?;
-        bytes += hits.iter().flatten().map(|hit| hit.fields.len()).sum::<usize>();
-        found.extend(keys.iter().zip(hits).filter_map(|(&key, hit)| Some((key, hit?))));
-        if bytes > ENOUGH_HIT_BYTES {
-            break;
-        }
-    }
-    Ok((gathered, found))
+    let mut lap = job.meter.laps();
+    let reply = job.store.gather_hits(call, job.stop, &mut |stage| lap(Work::Stage(stage)));
+    lap(Work::Fetch);
+    reply
 }

@@ -1,10 +1,11 @@
 //! Requests that name their documents.
 
+use bytes::Bytes;
 use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, View};
 use tidemark_fields::values_of;
 use tidemark_requests::{
-    Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadError, ReadReply,
-    Standing,
+    Candidate, Content, DocumentReply, Fetch, Fetched, GatherHits, Gathered, GetDocument, GetStandings, Held,
+    Read, ReadError, ReadReply, Standing,
 };
 use tidemark_text::{Snippet, Snippets};
 
@@ -23,6 +24,10 @@ const READ_REPLY_BYTES: usize = 8 << 20;
 
 /// Hits that are looked up side by side: about as many cache misses as a core can have open.
 const FETCH_BATCH: usize = 16;
+/// No more batches of hits go with a gather once their fields and texts have this many bytes. The gateway asks for the rest.
+const ENOUGH_HIT_BYTES: usize = 32 << 10;
+/// A longer text costs more to send than a round of fetching does, and its snippet would hold up a gateway's other searches.
+const SHORT_TEXT_BYTES: usize = 4 << 10;
 
 /// An eligible document's keyword row.
 struct Found<'a> {
@@ -56,7 +61,12 @@ impl Found<'_> {
             first_stamp: PutStamp(stamp.0.saturating_sub(self.segment.first_put(self.row).stamp_rise)),
             fields: self.segment.format.text.fields(self.row).into(),
             snippet,
+            packed_text: None,
         }
+    }
+
+    fn packed_text(&self) -> Option<Bytes> {
+        self.segment.format.text.packed_text(self.row, SHORT_TEXT_BYTES).map(Bytes::copy_from_slice)
     }
 }
 
@@ -82,19 +92,72 @@ impl Reader<'_> {
             .map(|eligible| eligible.map(|(_, versions)| found(versions)).transpose())
             .collect()
     }
+
+    /// The same, and what their hits show is on its way from memory.
+    fn find_hits(&self, keys: &[DocKey], with_texts: bool) -> Result<Vec<Option<Found<'_>>>, Halt> {
+        let found = self.find_eligible(keys)?;
+        found.iter().flatten().for_each(|found| found.prefetch_ends(with_texts));
+        found.iter().flatten().for_each(|found| found.prefetch(with_texts));
+        Ok(found)
+    }
+}
+
+/// The candidates with the best token scores. Without token vectors those are all zero, and the one stage's ranks decide.
+fn likeliest(gathered: &Gathered, count: usize) -> Vec<DocKey> {
+    let stages = [&gathered.keyword, &gathered.dense];
+    let mut best = Vec::with_capacity(stages.iter().map(|stage| stage.candidates.len()).sum());
+    stages.iter().for_each(|stage| best.extend(stage.candidates.iter().zip(0_u32..)));
+    let order = |a: &(&Candidate, u32), b: &(&Candidate, u32)| {
+        b.0.token_score.total_cmp(&a.0.token_score).then(a.1.cmp(&b.1))
+    };
+    // Each may be in both lists.
+    if best.len() > 2 * count {
+        best.select_nth_unstable_by(2 * count, order);
+        best.truncate(2 * count);
+    }
+    best.sort_unstable_by(order);
+    let mut keys = Vec::with_capacity(count);
+    for (candidate, _) in best {
+        if keys.len() < count && !keys.contains(&candidate.key) {
+            keys.push(candidate.key);
+        }
+    }
+    keys
 }
 
 impl Store {
+    /// `lap` is as for [`Self::gather`]. The hits come after its last call.
+    pub fn gather_hits(
+        &self,
+        &GatherHits { ref gather, hits, with_texts }: &GatherHits,
+        stop: &dyn Fn() -> bool,
+        lap: &mut dyn FnMut(Index),
+    ) -> Result<(Gathered, Vec<(DocKey, Fetched)>), ReadError> {
+        self.gather_and(gather, stop, lap, |reader, gathered| {
+            let (mut fetched, mut bytes) = (Vec::with_capacity(hits.into()), 0);
+            for keys in likeliest(&gathered, hits.into()).chunks(FETCH_BATCH) {
+                for (&key, found) in keys.iter().zip(reader.find_hits(keys, with_texts)?) {
+                    let Some(found) = found else { continue };
+                    let packed_text = with_texts.then(|| found.packed_text()).flatten();
+                    let hit = Fetched { packed_text, ..found.fetched(None) };
+                    bytes += hit.fields.len() + hit.packed_text.as_ref().map_or(0, Bytes::len);
+                    fetched.push((key, hit));
+                }
+                if bytes > ENOUGH_HIT_BYTES {
+                    break;
+                }
+            }
+            Ok((gathered, fetched))
+        })
+    }
+
     pub fn fetch(&self, request: &Fetch, stop: &dyn Fn() -> bool) -> Result<Vec<Option<Fetched>>, ReadError> {
-        self.with_view(request.view, |reader| {
+        self.with_trusted_view(request.view, request.keys.len() <= FETCH_BATCH, |reader| {
             let mut snippets = request.snippets.as_deref().map(Snippets::new);
             let mut fetched = Vec::with_capacity(request.keys.len());
             for keys in request.keys.chunks(FETCH_BATCH) {
                 check(stop)?;
-                let found = reader.find_eligible(keys)?;
-                found.iter().flatten().for_each(|found| found.prefetch_ends(snippets.is_some()));
-                found.iter().flatten().for_each(|found| found.prefetch(snippets.is_some()));
-                for found in found {
+                for found in reader.find_hits(keys, snippets.is_some())? {
                     let snippet = found
                         .as_ref()
                         .zip(snippets.as_mut())

@@ -1,6 +1,7 @@
 //! Files that go bad under an open store.
 
 use std::{
+    cell::Cell,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
@@ -8,7 +9,7 @@ use std::{
 
 use tidemark_core::{Commit, Condition, Filter, Index, Scalar, View};
 use tidemark_env::{Disk, MemoryDisk, RealDisk};
-use tidemark_requests::{ExportPuts, Fetch, List, ReadError};
+use tidemark_requests::{ExportPuts, Fetch, GatherHits, List, ReadError};
 use tidemark_store::{Store, StoreError, Tier};
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
@@ -38,7 +39,7 @@ fn saved() -> (History, MemoryDisk) {
     (history, disk)
 }
 
-type Request = Box<dyn Fn(&Store) -> Result<String, ReadError>>;
+type Request = Box<dyn Fn(&Store, &dyn Fn() -> bool) -> Result<String, ReadError>>;
 
 fn requests(view: View) -> Vec<Request> {
     fn shown(answer: Result<impl std::fmt::Debug, ReadError>) -> Result<String, ReadError> {
@@ -48,11 +49,16 @@ fn requests(view: View) -> Vec<Request> {
     let mut requests: Vec<Request> = Vec::new();
     for (text, court) in searches {
         let search = Search { text: text.into(), court, candidates: 300, ..Search::default() };
-        requests.push(Box::new(move |store| shown(search.try_run(store, view))));
+        requests.push(Box::new(move |store, stop| {
+            let gather = search.request(view, search.statistics(store, view)?);
+            shown(store.gather_hits(&GatherHits { gather, hits: 20, with_texts: true }, stop, &mut |_| ()))
+        }));
     }
     let keys: Vec<_> = (0..DOCUMENTS).step_by(29).map(key).collect();
-    let fetch = Fetch { view, keys: keys.clone(), snippets: Some(Search::default().query()) };
-    requests.push(Box::new(move |store| shown(store.fetch(&fetch, &|| false))));
+    for keys in [keys.clone(), keys.iter().copied().step_by(6).collect()] {
+        let fetch = Fetch { view, keys, snippets: Some(Search::default().query()) };
+        requests.push(Box::new(move |store, stop| shown(store.fetch(&fetch, stop))));
+    }
     let courts = Condition::AnyOf((0..1250).step_by(31).map(Scalar::Integer).collect());
     let list = List {
         view,
@@ -63,10 +69,10 @@ fn requests(view: View) -> Vec<Request> {
         after: None,
         limit: 100,
     };
-    requests.push(Box::new(move |store| shown(store.list(&list, &|| false))));
+    requests.push(Box::new(move |store, stop| shown(store.list(&list, stop))));
     for index in Index::ALL {
         let export = ExportPuts { index, at: view.at[index], keys: keys.clone() };
-        requests.push(Box::new(move |store| shown(store.export_puts(&export, &|| false))));
+        requests.push(Box::new(move |store, stop| shown(store.export_puts(&export, stop))));
     }
     requests
 }
@@ -101,23 +107,88 @@ fn unless_stopped<T>(job: impl FnOnce() -> T) -> Option<T> {
 
 #[test]
 fn no_bad_page_reaches_an_answer() {
-    no_damage_reaches_an_answer(rot);
+    no_damage_reaches_an_answer(rot, When::InDoubt);
 }
 
 #[test]
 fn no_bad_sector_reaches_an_answer() {
-    no_damage_reaches_an_answer(rot_a_sector);
+    no_damage_reaches_an_answer(rot_a_sector, When::InDoubt);
 }
 
-fn no_damage_reaches_an_answer(rot: fn(&MemoryDisk, &str, u64)) {
+#[test]
+fn no_bad_page_reaches_an_answer_that_trusts_its_files() {
+    no_damage_reaches_an_answer(rot, When::Trusted);
+}
+
+#[test]
+fn no_sector_that_goes_bad_during_a_request_reaches_its_answer() {
+    no_damage_reaches_an_answer(rot_a_sector, When::Midway);
+}
+
+/// When the damage comes.
+#[derive(Clone, Copy, PartialEq)]
+enum When {
+    /// After earlier page-ins.
+    InDoubt,
+    /// While all files are trusted.
+    Trusted,
+    /// The same, but once the request has begun.
+    Midway,
+}
+
+/// Has all files verified whole, and runs searches until one takes no notes.
+fn regain_trust(store: &Store, disk: &MemoryDisk, view: View) {
+    let files = disk.list("store").unwrap().into_iter().map(|it| disk.list(&format!("store/{it}")));
+    let files: usize = files.map(|names| names.map_or(0, |names| names.len())).sum();
+    (0..files).for_each(|_| store.scrub().unwrap());
+    // These pay off the second runs so far.
+    let nothing = Fetch { view, keys: Vec::new(), snippets: None };
+    (0..200).for_each(|_| drop(store.fetch(&nothing, &|| false)));
+}
+
+#[test]
+fn a_search_that_a_page_in_overtakes_is_run_again_and_answers_as_before() {
+    let (history, disk) = saved();
+    disk.replace("other", &[0]).unwrap();
+    let (store, view, search) = (open(&disk), history.view(), Search::default());
+    let request = search.request(view, search.statistics(&store, view).unwrap());
+    let expected = search.run(&store, view);
+    let runs = |pages_in: bool| {
+        let mut runs = 0;
+        let mut lap = |stage| {
+            runs += usize::from(stage == Index::Keyword);
+            pages_in.then(|| disk.rot_bit("other", 0).unwrap());
+        };
+        assert_eq!(store.gather(&request, &|| false, &mut lap).unwrap(), expected);
+        runs
+    };
+    for _ in 0..50 {
+        assert_eq!([false, true, true].map(runs), [1, 2, 1]);
+        regain_trust(&store, &disk, view);
+    }
+}
+
+fn no_damage_reaches_an_answer(rot: fn(&MemoryDisk, &str, u64), when: When) {
     let (history, disk) = saved();
     let (mut store, requests) = (open(&disk), requests(history.view()));
-    let expected: Vec<_> = requests.iter().map(|request| request(&store).unwrap()).collect();
+    let expected: Vec<_> = requests.iter().map(|request| request(&store, &|| false).unwrap()).collect();
     let (mut answered, mut refused) = (0, 0);
     for (path, page) in pages(&disk) {
         for (request, expected) in requests.iter().zip(&expected) {
-            rot(&disk, &path, page);
-            let answer = unless_stopped(|| request(&store));
+            if when != When::InDoubt {
+                regain_trust(&store, &disk, history.view());
+            }
+            let is_rotten = Cell::new(false);
+            let rot_once = || _ = (!is_rotten.replace(true)).then(|| rot(&disk, &path, page));
+            if when != When::Midway {
+                rot_once();
+            }
+            let stop = || {
+                rot_once();
+                false
+            };
+            let answer = unless_stopped(|| request(&store, &stop));
+            rot_once();
             rot(&disk, &path, page);
             if let Some(Ok(answer)) = answer {
                 assert!(answer == *expected, "page {page} of {path} changed an answer");
@@ -125,7 +196,8 @@ fn no_damage_reaches_an_answer(rot: fn(&MemoryDisk, &str, u64)) {
                 continue;
             }
             assert!(matches!(store.ensure_sound(), Err(StoreError::Damaged { file, .. }) if file == path));
-            assert!(matches!(request(&store), Err(ReadError::Unsound(_))), "caches may hold the damage");
+            let again = request(&store, &|| false);
+            assert!(matches!(again, Err(ReadError::Unsound(_))), "caches may hold the damage");
             refused += 1;
             store = open(&disk);
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde_json::json;
 use tidemark_api::{Op, SearchRequest, Wait, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
@@ -40,6 +41,41 @@ fn few_pages_need_a_fetch_and_each_is_what_a_lone_search_gets() {
             assert!(fetched <= 8, "{fetched} of 40 pairs fetched from {partitions} partitions");
         });
     }
+}
+
+#[test]
+fn snippets_are_what_a_lone_search_gets_and_only_long_texts_and_passages_need_a_fetch() {
+    block_on(async {
+        let (cluster, client) =
+            loaded(Shape { voters: 1, gateways: 1, partitions: 2, ..Shape::default() }).await;
+        let fetches =
+            || cluster.traffic(&client.address).methods.get(&Fetch::METHOD).map_or(0, |it| it.calls_made);
+        let put = |number: u64| {
+            let (word, sentences) =
+                if number < 8 { ("replevin", 10 + number) } else { ("trover", 20 * number) };
+            let filler = "The café's clerk read § 12(b). ".repeat(sentences as usize);
+            let text = format!("A writ of {word} lay. {filler}Denied, with costs in {word}.");
+            Op::put_text(filings::id(number), Revision(2), if number == 8 { word.into() } else { text }, None)
+        };
+        let puts = WriteRequest { wait: Some(Wait::Searchable), ..Vec::from_iter((0..12).map(put)).into() };
+        client.write(Index::Keyword, puts).await.unwrap();
+        for (query, needs_a_fetch) in [
+            (json!({"text": "replevin", "snippets": true}), false),
+            (json!({"text": "writ /s replev! AND denied", "elsewhere": true}), false),
+            (json!({"text": "trover", "snippets": true}), true),
+            (json!({"text": "replevin", "passages": 2}), true),
+        ] {
+            let query: SearchRequest = serde_json::from_value(query).unwrap();
+            let query = SearchRequest { limit: Some(4), ..query };
+            let before = fetches();
+            let answers = join_all([(); 2].map(|()| client.search(query.clone()))).await;
+            assert_eq!(fetches() > before, needs_a_fetch, "{query:?}");
+            for answer in answers.into_iter().map(Result::unwrap) {
+                assert!(answer.hits.iter().all(|hit| hit.snippet.is_some() || hit.passages.is_some()));
+                assert_repeats(&client, &query, &answer).await;
+            }
+        }
+    });
 }
 
 #[test]

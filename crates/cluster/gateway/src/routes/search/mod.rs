@@ -3,6 +3,7 @@
 mod attempt;
 mod citations;
 mod collapse;
+mod early_hits;
 mod exhaustive;
 mod legal;
 mod legal_lists;
