@@ -20,7 +20,7 @@ pub use closeness::{is_close_dense, is_close_tokens};
 pub use crew::Crew;
 pub use dense::{
     ANY_TAG, Band, Brief, Card, CardQuery, CellTable, DenseCollector, DenseSearch, DenseSegment, Explored,
-    Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset, Survey, TableView,
+    Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset, Surveys, TableView,
     TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};

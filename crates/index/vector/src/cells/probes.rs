@@ -43,6 +43,11 @@ impl Ruler {
             .then(|| (f64::from(level) + 0.5 - f64::from(self.level_of_zero)) / self.levels_per_score)
     }
 
+    /// How much more than the mean of all centres those at this level score.
+    pub fn above_mean(self, level: u8) -> f32 {
+        ((f64::from(level) - f64::from(LEVEL_OF_MEAN)) / self.levels_per_score) as f32
+    }
+
     /// The most that a cell below this level scores.
     pub fn score_below(self, level: u16) -> f32 {
         let Some(below) = level.checked_sub(1) else { return f32::NEG_INFINITY };

@@ -3,7 +3,8 @@
 //! A search scans cells from the highest level down, in rounds, and notes for each of its best rows how many cells
 //! came before that row's own. While many of the best were found late, more are likely to come. A filter, sealed
 //! neighbours, more candidates, a query unlike the documents and documents unlike the centroids all make them
-//! come later, so this one rule widens the search for each. The trainer fits its one number, the *tolerance*.
+//! come later, so this one rule widens the search for each. The trainer fits its one number, the *tolerance*,
+//! of which a query gets less if it is not [near](nearness) any centres.
 //!
 //! Cells also fail to yield if they have no eligible rows, which says nothing of those beyond them. So a search
 //! also goes on while the cells that are left [could yield](possible_yield).
@@ -11,6 +12,8 @@
 //! The search and the trainer's trials both follow this module.
 
 use std::ops::Range;
+
+use super::Ruler;
 
 /// A search follows at least this many of its best rows. Fewer would often stop it by chance.
 pub(crate) const LEAST_FOLLOWED: usize = 24;
@@ -33,6 +36,31 @@ const CLEARANCE: f32 = 2.0;
 const STRAYED_CLEARANCE: f32 = 3.0;
 /// The late yield of cells that all yield alike. It is far above any tolerance that the trainer sets.
 const EVEN_YIELD: f32 = 0.4;
+
+/// A query's nearness is judged by the centre at this part of the ranking: the 16th of 16,384.
+const NEAR_ONE_IN: usize = 1024;
+/// It is whole if that centre outscores the mean by this many times the scatter,
+const NEAR_SCATTERS: f32 = 3.2;
+/// and is never less than this.
+const LEAST_NEARNESS: f32 = 0.25;
+
+/// The tolerance is multiplied by this. The best rows of a query that is far from every centre lie thinly over many cells, so
+/// more of them are left at any yield.
+pub(crate) fn nearness(
+    (ruler, scatter): (Ruler, Option<f32>),
+    all_cells: usize,
+    mut cells_at: impl FnMut(u16) -> usize,
+) -> f32 {
+    let mut cells = 0;
+    let level = (0..=u8::MAX).rev().find(|&level| {
+        cells += cells_at(level.into());
+        cells >= all_cells.div_ceil(NEAR_ONE_IN)
+    });
+    let Some((level, scatter)) = level.zip(scatter) else { return 1.0 };
+    let standing = ruler.above_mean(level) / (NEAR_SCATTERS * scatter);
+    // It is not a number if all centres score alike.
+    if standing > 0.0 { (standing * standing.sqrt()).clamp(LEAST_NEARNESS, 1.0) } else { LEAST_NEARNESS }
+}
 
 /// The levels of the next round, below those from `scanned` up, which have `cells` cells. Also returns how many cells
 /// will then have been scanned.
@@ -90,4 +118,18 @@ pub(crate) fn possible_yield(lead: f32, scatter: Option<f32>, (followed, strays)
 /// The tolerance is multiplied by this. The fewer cells are left, the less they can hold.
 pub(crate) fn growth(scanned: usize) -> f32 {
     1.0 + scanned as f32 / DOUBLING_CELLS
+}
+
+#[test]
+fn a_query_gets_less_of_the_tolerance_the_less_its_best_centres_stand_out() {
+    let scores = Vec::from_iter((0..2048).map(|cell| cell as f32 / 1024.0 - 1.0));
+    let nearness_of = |scores: &[f32], scatter| {
+        let (ruler, levels) = Ruler::measure(scores, 1.0);
+        let counts = super::count_levels(levels.into_iter());
+        nearness((ruler, scatter), scores.len(), |level| counts[usize::from(level)] as usize)
+    };
+    let [near, far, lost] = [0.25, 0.5, 5.0].map(|scatter| nearness_of(&scores, Some(scatter)));
+    assert!(near == 1.0 && (0.47..0.52).contains(&far) && lost == LEAST_NEARNESS, "{near} {far} {lost}");
+    assert_eq!(nearness_of(&scores, None), 1.0);
+    assert_eq!(nearness_of(&[0.5; 16], Some(0.0)), LEAST_NEARNESS);
 }

@@ -25,6 +25,9 @@ pub trait DenseCollector: Shortcuts {
     /// Whether the row steers the search. One that was sealed after the pinned commits does, though it is not listed.
     fn counts(&self, segment: usize, row: u32) -> bool;
 
+    /// That of the row's document. It may be any, if the row is dead.
+    fn slot(&self, segment: usize, row: u32) -> u16;
+
     /// Forgets the rows that this search has offered.
     fn start_over(&mut self);
 

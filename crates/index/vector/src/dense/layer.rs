@@ -85,6 +85,10 @@ impl<'a> Layer<'a> {
         Some(self.codebook?.rules()?.tolerance)
     }
 
+    pub fn nearness(&mut self, scatter: Option<f32>) -> f32 {
+        stopping::nearness((self.ruler, scatter), self.levels.len(), |level| self.count_at(level))
+    }
+
     pub fn scatter(&self) -> Option<f32> {
         self.codebook?.scatter(self.search.query)
     }

@@ -7,7 +7,7 @@ pub(crate) const PROMISED_CANDIDATES: usize = 100;
 /// The last score of fewer rows than this is too noisy a guide.
 pub(super) const LEAST_ROWS: usize = 8;
 
-pub(super) fn part_of_all(slots: SlotRange) -> f64 {
+fn part_of_all(slots: SlotRange) -> f64 {
     f64::from(slots.end - slots.start) / f64::from(SLOTS)
 }
 

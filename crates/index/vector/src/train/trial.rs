@@ -12,7 +12,7 @@ use super::{Corpus, Sample, Stop, mean, quantile, sample::may_train};
 use crate::{
     Codebook, Crew, Vectors,
     cells::{Centroids, LEVELS, Ruler, count_levels, stopping},
-    dense::{Goal, PROMISED_CANDIDATES, Place, promised_share},
+    dense::{Goal, JURIES, PROMISED_CANDIDATES, Place, promised_share},
     quantize::{self, narrowed},
 };
 
@@ -198,7 +198,7 @@ impl Trial {
             kinds.map(|kind| Query::new(kind, codebook, sources, fresh, &weights, random)).collect();
         let share = promised_share(slots);
         let measured = share.max(LEAST_MEASURED);
-        let followed = measured * Goal::first(PROMISED_CANDIDATES).followed / PROMISED_CANDIDATES;
+        let followed = measured * JURIES * Goal::first(PROMISED_CANDIDATES).followed / PROMISED_CANDIDATES;
         let filters = filters(sources, &queries);
         let mut lists = Lists::new(&queries, &filters, sources, LIST_DEPTH * followed);
         search(&mut lists)?;
@@ -265,6 +265,8 @@ fn course(
 ) -> Course {
     let (mut course, mut found_after) = (Vec::new(), [0.0; LEVELS]);
     let (mut lowest, mut cells, all_cells) = (LEVELS as u16, 0, counts.iter().sum::<u32>());
+    let nearness =
+        stopping::nearness((ruler, scatter), all_cells as usize, |level| counts[usize::from(level)] as usize);
     while lowest > 0 {
         let (levels, after) =
             stopping::next_round(lowest, cells, |level| counts[usize::from(level)] as usize);
@@ -280,7 +282,7 @@ fn course(
         let measured = filed[..measured].iter().filter(|row| row.counts);
         let missed = measured.clone().filter(|row| !is_found(row)).count();
         course.push(Step {
-            late_yield: late_yield.max(stopping::possible_yield(lead, scatter, leaders)),
+            late_yield: late_yield.max(stopping::possible_yield(lead, scatter, leaders)) / nearness,
             recall: 1.0 - missed as f32 / measured.count().max(1) as f32,
             scanned: cells as f32 / all_cells as f32,
         });

@@ -349,6 +349,10 @@ impl DenseCollector for Top<'_> {
         self.partition.live_document(segment, row).is_some_and(passes)
     }
 
+    fn slot(&self, segment: usize, row: u32) -> u16 {
+        self.partition.keys[self.partition.segments[segment].1[row as usize] as usize].slot()
+    }
+
     fn start_over(&mut self) {
         self.best.clear();
     }

@@ -1,4 +1,4 @@
-//! The released rule gives the same bits on any processor, also during a move from each earlier version of codebook.
+//! This level's rule gives the same bits on any processor, also during a move from each earlier version of codebook.
 //! Under those alone, every search is exact.
 
 use fixedbitset::FixedBitSet;
@@ -100,19 +100,19 @@ fn answers(dims: usize, first: u32) -> (usize, u64) {
     (approximate, digest)
 }
 
-/// The figures are those of the code of version 0.5.0.
+/// The figures are those of level 7. Holds replay by them, so once it is released a change takes a new level.
 #[test]
 fn the_rule_gives_its_recorded_answers() {
     assert_eq!(
         [1, 2, 3, 4, 5, 6, 7].map(|first| answers(DIMS, first)),
         [
-            (37, 7_196_488_809_561_942_402),
-            (50, 1_959_019_797_583_015_715),
-            (31, 1_038_168_964_045_151_570),
+            (38, 869_584_243_233_513_648),
+            (48, 2_350_069_845_066_424_620),
+            (32, 1_853_337_994_808_535_914),
             (0, 11_588_919_149_057_835_466),
             (0, 11_588_919_149_057_835_466),
             (0, 11_588_919_149_057_835_466),
-            (12, 11_615_209_275_548_965_685)
+            (11, 5_615_948_720_074_988_296)
         ]
     );
 }
@@ -121,6 +121,6 @@ fn the_rule_gives_its_recorded_answers() {
 fn signs_give_their_recorded_answers() {
     assert_eq!(
         [2, 5, 7].map(|first| answers(WIDE, first)),
-        [(62, 13_615_399_698_156_090_999), (12, 14_470_195_456_151_458_804), (26, 7_855_979_455_827_865_990)]
+        [(56, 9_387_300_557_075_301_209), (8, 718_069_533_406_549_906), (20, 18_316_826_555_432_804_041)]
     );
 }

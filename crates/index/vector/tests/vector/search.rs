@@ -2,6 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::{DocKey, SlotRange};
 use tidemark_segment::SectionWriter;
 use tidemark_vector::{
     Assignment, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Trainer, Vectors, train,
@@ -112,6 +113,29 @@ fn eligible_rows_are_found_however_far_from_the_query() {
     }
 }
 
+/// Hashed keys all but never fall so, but a writer could choose its ids.
+#[test]
+fn recall_holds_when_one_jury_has_all_the_best_rows() {
+    let random = &mut StdRng::seed_from_u64(8);
+    let topics = Topics::new(random, DIMS, 60);
+    let mut partition = Partition::new(DIMS);
+    partition.add(&topics.vectors(random, DOCUMENTS, 0.8), true);
+    partition.apply(&install(&partition, 1, 256));
+    partition.apply(&tolerate(1, 0.17));
+    partition.apply(&move_to(1, 256));
+
+    let queries = topics.queries(random, 40);
+    for (half, others) in [(0, 0), (1, 0), (0, 200), (1, 200)] {
+        let is_eligible = |&document: &usize| {
+            document < others || SlotRange::of_partition(half, 2).contains(DocKey::of(&document.to_string()))
+        };
+        let eligible: FixedBitSet = (0..DOCUMENTS).filter(is_eligible).collect();
+        let searches = queries.iter().map(|query| Search { eligible: Some(&eligible), ..Search::new(query) });
+        let recall = recall(&partition, &Vec::from_iter(searches));
+        assert!(recall >= 0.95, "{recall} in half {half} with {others} others");
+    }
+}
+
 #[test]
 fn directives_that_do_not_fit_are_ignored() {
     let random = &mut StdRng::seed_from_u64(3);
@@ -190,7 +214,7 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
     ));
 }
 
-/// Checks that seals only remove hits and leave the list full. Returns how many of 200 first answers were inexact, and
+/// Checks that seals only remove hits and leave the list full. Returns how many of 240 first answers were inexact, and
 /// the mean recall after the seals of each of four kinds of search.
 fn seal_ever_more(tolerance: f32) -> (usize, [f64; 4]) {
     let random = &mut StdRng::seed_from_u64(4);
@@ -202,7 +226,7 @@ fn seal_ever_more(tolerance: f32) -> (usize, [f64; 4]) {
     partition.apply(&move_to(1, 256));
 
     let (mut inexact, mut recalls) = (0, [0.0; 4]);
-    for (number, query) in topics.queries(random, 200).iter().enumerate() {
+    for (number, query) in topics.queries(random, 240).iter().enumerate() {
         let (candidates, partitions, depth) =
             [(100, 1, 100), (10, 1, 10), (100, 2, 70), (100, 16, 17)][number % 4];
         let hints = partition.hints(query);
@@ -221,7 +245,7 @@ fn seal_ever_more(tolerance: f32) -> (usize, [f64; 4]) {
             assert_eq!(partition.search(Search { depth: 5, ..search }), later[..5]);
             hits = later;
         }
-        recalls[number % 4] += recall(&partition, &[Search { sealed: Some(&sealed), ..search }]) / 50.0;
+        recalls[number % 4] += recall(&partition, &[Search { sealed: Some(&sealed), ..search }]) / 60.0;
 
         // Only the neighbours that were missed, and a few far rows, are left.
         let first = partition.search(search);

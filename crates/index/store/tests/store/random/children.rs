@@ -36,7 +36,7 @@ impl World {
                 let (mut gathered, indexes) = (search.run(store, view), PerIndex::from_fn(of_index));
                 // With no vector to find, a store surveys its cells only if it has yet to merge some dead rows away.
                 if indexes.dense.1.iter().all(|held| held.revision.is_none()) {
-                    gathered.report.iter_mut().for_each(|report| report.survey = None);
+                    gathered.report.iter_mut().for_each(|report| report.surveys = None);
                 }
                 (gathered, indexes, store.progress().documents)
             };

@@ -11,7 +11,8 @@ use tidemark_segment::{Scored, Stopped, prefetch_all};
 
 use super::{
     Promises,
-    board::Board,
+    board::{Board, Boards},
+    jury,
     survey::{Mark, Trail},
 };
 use crate::{
@@ -26,6 +27,8 @@ use crate::{
 
 /// Entries that have passed wait until there are this many, or the round ends.
 const MOST_PASSED: usize = 1024;
+/// The best so many go first, since they mostly raise the gate past some of the rest.
+const FIRST_PASSED: usize = 128;
 /// Coarse planes are asked for about this many bytes at a time.
 const ASKED_BYTES: usize = 16 << 10;
 /// Until there is a gate, entries go in batches of this many times the rows that are lacking.
@@ -47,7 +50,7 @@ pub trait Source {
         None
     }
 
-    /// Adds the rows of these entries. It may leave out those that are dead.
+    /// Adds the rows of these entries. It may leave out those that are dead, or that it has given with as much of a lead in this pass.
     fn find_rows(&mut self, passed: &[Passed], entrants: &mut Vec<Entrant>);
 }
 
@@ -75,7 +78,7 @@ pub(super) struct Tested {
 impl Tested {
     /// Its merit is its score, so the pass has offered it, if that was wanted.
     pub fn is_sound(&self) -> bool {
-        self.trail.0[1].1 == self.scored.score
+        self.trail.steps[1].1 == self.scored.score
     }
 }
 
@@ -83,14 +86,16 @@ impl Tested {
 #[derive(Clone, Copy)]
 enum Met {
     Failed,
-    Passed { score: f32, first: (u8, f32), best: Mark },
+    Passed { jury: u8, score: f32, first: (u8, f32), best: Mark },
 }
 
 pub struct Contest<'a, C> {
     pub collector: &'a mut C,
-    pub(super) board: Board,
+    pub(super) boards: Boards,
     /// Whether the entries now being read have any. If not, they promise everything.
     pub has_sketches: bool,
+    /// A guess of the gate after the first round. It changes no outcome.
+    pub likely_gate: f32,
     pub promises: Promises,
     pub scorer: Scorer,
     segments: &'a [&'a DenseSegment],
@@ -119,8 +124,9 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         Self {
             gone: (0..segments.len()).map(|segment| collector.rows_to_skip(segment)).collect(),
             collector,
-            board: Board::new(0, f32::INFINITY),
+            boards: Boards::new(std::array::from_fn(|_| Board::absent())),
             has_sketches: true,
+            likely_gate: f32::NEG_INFINITY,
             promises: Promises::new(&scorer, search.has_conditions),
             scorer,
             segments,
@@ -139,8 +145,8 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         (self.collector, self.scorer)
     }
 
-    pub(super) fn begin(&mut self, board: Board, scores: Range<f32>) {
-        self.board = board;
+    pub(super) fn begin(&mut self, boards: Boards, scores: Range<f32>) {
+        self.boards = boards;
         self.scores = scores;
         self.met.clear();
     }
@@ -148,8 +154,8 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
     /// The pass's rows, ineligible ones too, whose scores are among those offered and which pass a test of score and trail.
     pub(super) fn rows(&self, test: impl Fn(f32, Trail) -> bool) -> Vec<Tested> {
         let rows = self.met.iter().filter_map(|(&(segment, row), met)| {
-            let &Met::Passed { score, first, best } = met else { return None };
-            let trail = Trail([first, (best.round, best.merit)]);
+            let &Met::Passed { jury, score, first, best } = met else { return None };
+            let trail = Trail { jury, steps: [first, (best.round, best.merit)] };
             let tested = Tested { segment: segment as usize, scored: Scored { row, score }, trail };
             (self.scores.contains(&score) && test(score, trail)).then_some(tested)
         });
@@ -168,8 +174,8 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
 
     /// A row of less merit does not matter.
     #[inline]
-    fn gate(&self) -> f32 {
-        self.board.gate()
+    pub fn gate(&self) -> f32 {
+        self.boards.gate()
     }
 
     /// Nor does an entry with less of a lead.
@@ -187,10 +193,10 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
 
     /// Takes all these entries, those of most promise first.
     pub fn enter(&mut self, passed: &mut Vec<Passed>, source: &mut impl Source) -> Result<(), Stopped> {
-        let mut batch = if self.board.lacking() > 0 {
-            FIRST_TIMES * self.board.lacking().max(SETTLE_ROWS)
+        let mut batch = if self.boards.lacking() > 0 {
+            FIRST_TIMES * self.boards.lacking().max(SETTLE_ROWS)
         } else {
-            MOST_PASSED
+            FIRST_PASSED
         };
         while !passed.is_empty() {
             let first = if 2 * passed.len() > 3 * batch { passed.len() - batch } else { 0 };
@@ -219,8 +225,12 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let gate = self.gate();
         let mut bounded = Vec::with_capacity(passed.len().min(USUAL_ROWS));
         let hopeful = bounds.iter().zip(passed).filter(|&(&bound, _)| bound >= gate);
-        bounded.extend(hopeful.map(|(bound, &own)| (bound.min(self.promises.promise(own.lead)), own)));
-        let mut batch = SETTLE_ROWS.max(self.board.lacking() * 5 / 4);
+        bounded.extend(hopeful.map(|(&bound, &own)| match self.promises.promise(own.lead) {
+            promise if promise < bound => (promise, own),
+            // The row's merit will be its score, so its other entry has nothing to add.
+            _ => (bound, Passed { lead: f32::INFINITY, ..own }),
+        }));
+        let mut batch = SETTLE_ROWS.max(self.boards.lacking() * 5 / 4);
         while !bounded.is_empty() {
             let first = if 2 * bounded.len() > 3 * batch { bounded.len() - batch } else { 0 };
             if first > 0 {
@@ -284,7 +294,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
                 self.collector.weed(&mut hopeful);
                 continue;
             }
-            let first = hopeful.len().saturating_sub(batch_rows.max(self.board.lacking() * 9 / 8));
+            let first = hopeful.len().saturating_sub(batch_rows.max(self.boards.lacking() * 9 / 8));
             if first > 0 {
                 hopeful.select_nth_unstable_by(first, ascending);
             }
@@ -340,8 +350,16 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let &Hopeful { segment, row, promise, .. } = hopeful;
         let is_sound = promise >= score;
         let merit = if is_sound { score } else { promise };
+        let jury = self
+            .boards
+            .only_jury
+            .unwrap_or_else(|| jury::of_slot(self.collector.slot(segment as usize, row)));
+        let mark = self.boards.mark(merit);
+        let board = &mut self.boards.by_jury[usize::from(jury)];
+        if board.rounds.is_some() || merit < board.gate() {
+            return;
+        }
         let met = self.met.entry((segment, row)).or_insert(Met::Failed);
-        let mark = self.board.mark(merit);
         let (first, earlier) = match *met {
             Met::Passed { best, .. } if best.merit >= merit => return,
             Met::Passed { first, best, .. } => (first, Some(best)),
@@ -350,12 +368,12 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let segment = segment as usize;
         let is_offered = is_sound && self.scores.contains(&score) && score >= self.collector.threshold();
         let is_surely_eligible = is_offered && self.collector.offer(segment, Scored { row, score });
-        *met = Met::Passed { score, first, best: mark };
+        *met = Met::Passed { jury, score, first, best: mark };
         if !is_surely_eligible && !self.collector.counts(segment, row) {
             self.outcomes.1 += 1;
         } else {
             self.outcomes.0 += 1;
-            self.board.raise(earlier, mark);
+            board.raise(earlier, mark);
         }
     }
 }
@@ -388,7 +406,7 @@ impl<'a, C: DenseCollector> Sink<'a> for Contest<'a, C> {
     }
 
     fn lacks_rows(&self) -> bool {
-        self.board.lacking() > 0
+        self.boards.lacking() > 0
     }
 
     fn count_tests(&mut self) -> usize {

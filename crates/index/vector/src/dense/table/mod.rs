@@ -39,7 +39,7 @@ pub type Tags = [u8; 2];
 pub const ANY_TAG: u8 = u8::MAX;
 
 /// The store's name for a row, which no merge changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RowId {
     pub document: u32,
     /// Under [`Self::BIRTHS`].

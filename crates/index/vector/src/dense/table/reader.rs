@@ -2,8 +2,9 @@
 //!
 //! Each step misses the cache, so it is taken for many cells before the next is taken for any.
 
-use std::ops::Range;
+use std::{collections::HashMap, ops::Range};
 
+use foldhash::fast::FixedState;
 use tidemark_segment::{Stopped, prefetch, prefetch_all};
 
 use super::{
@@ -27,6 +28,8 @@ const BATCH_CELLS: usize = 96;
 const MOST_PASSED: usize = 512;
 /// A cell of which more entries pass has a crowd. The segments have a crowd's rows side by side, and know which are sealed.
 const CROWD: usize = 8192;
+/// Fewer entries are sooner read once, with no gate, than twice.
+const LEAST_PRIMED: usize = 1024;
 /// The processor follows a longer range of tags by itself.
 const MOST_ASKED_TAGS: usize = 256;
 
@@ -87,28 +90,36 @@ struct Parts<'a> {
     records: Vec<Records<'a>>,
     ids: Vec<RowId>,
     bounds: Vec<f32>,
+    /// The greatest lead with which each row has been found in this pass. Both entries of most good rows pass.
+    found: HashMap<RowId, f32, FixedState>,
+    /// That of each of `ids`, while their rows are found.
+    leads: Vec<f32>,
     locator: &'a dyn RowLocator,
-}
-
-impl Parts<'_> {
-    fn read_ids(&mut self, passed: &[Passed]) {
-        self.ids.clear();
-        self.ids.extend(passed.iter().map(|own| self.records[own.segment as usize].id(own.entry)));
-    }
 }
 
 impl Source for Parts<'_> {
     fn bounds(&mut self, passed: &[Passed]) -> Option<&[f32]> {
-        self.read_ids(passed);
+        self.ids.clear();
+        self.ids.extend(passed.iter().map(|own| self.records[own.segment as usize].id(own.entry)));
         self.bounds.clear();
         self.locator.bounds(&self.ids, &mut self.bounds);
         Some(&self.bounds[..]).filter(|bounds| !bounds.is_empty())
     }
 
     fn find_rows(&mut self, passed: &[Passed], entrants: &mut Vec<Entrant>) {
-        self.read_ids(passed);
+        self.ids.clear();
+        self.leads.clear();
+        for &Passed { segment, entry, lead } in passed {
+            let id = self.records[segment as usize].id(entry);
+            let greatest = self.found.entry(id).or_insert(f32::NAN);
+            if greatest.is_nan() || lead > *greatest {
+                *greatest = lead;
+                self.ids.push(id);
+                self.leads.push(lead);
+            }
+        }
         self.locator.locate(&self.ids, &mut |place, segment, row| {
-            entrants.push(Entrant { segment, row, lead: passed[place].lead })
+            entrants.push(Entrant { segment, row, lead: self.leads[place] })
         });
     }
 }
@@ -145,6 +156,8 @@ impl<'a> TableReader<'a> {
                 records: Vec::with_capacity(16 * BATCH_CELLS),
                 ids: Vec::with_capacity(MOST_PASSED),
                 bounds: Vec::with_capacity(MOST_PASSED),
+                found: HashMap::with_capacity_and_hasher(MOST_PASSED * 3 / 4, FixedState::default()),
+                leads: Vec::with_capacity(MOST_PASSED),
                 locator,
             },
             sketches: Vec::with_capacity(16 * BATCH_CELLS),
@@ -156,6 +169,10 @@ impl<'a> TableReader<'a> {
             weighed: Vec::new(),
             passed: Vec::with_capacity(CROWD / 2),
         }
+    }
+
+    pub fn begin_pass(&mut self) {
+        self.parts.found.clear();
     }
 
     /// Enters the strays. Returns false, having entered none, if they are a crowd.
@@ -200,8 +217,26 @@ impl<'a> TableReader<'a> {
                 }
             }
         }
+        self.prime(contest)?;
         self.read(contest, usize::MAX);
         self.enter(contest).map(|()| crowded)
+    }
+
+    /// Until there is a gate, every entry passes. So the batch's likeliest go ahead to make one, and it is then read again.
+    fn prime(&mut self, contest: &mut Contest<'_, impl DenseCollector>) -> Result<(), Stopped> {
+        let entries: usize = self.probed.iter().map(|it| it.cell.sorted.count()).sum();
+        let likely = std::mem::replace(&mut contest.likely_gate, f32::NEG_INFINITY);
+        if self.filter.is_some() || entries < LEAST_PRIMED || likely <= contest.gate() {
+            return Ok(());
+        }
+        let probed = self.probed.clone();
+        let least = contest.promises.least_lead(likely);
+        self.read_from(least, &contest.promises, usize::MAX);
+        self.enter(contest)?;
+        self.probed = probed;
+        self.read(contest, usize::MAX);
+        self.passed.retain(|own| own.lead < least);
+        Ok(())
     }
 
     #[inline(always)]
@@ -279,8 +314,10 @@ impl<'a> TableReader<'a> {
 
     /// Adds the batch's entries that pass to `passed`. It may give up once those are more than `most`.
     fn read(&mut self, contest: &Contest<'_, impl DenseCollector>, most: usize) {
-        let least = contest.least_lead();
-        let promises = &contest.promises;
+        self.read_from(contest.least_lead(), &contest.promises, most);
+    }
+
+    fn read_from(&mut self, least: f32, promises: &Promises, most: usize) {
         self.ask_for_heads();
         let mut probed = std::mem::take(&mut self.probed);
         self.kernel.run(
