@@ -14,13 +14,14 @@ def is_up(cluster):
 
 def move_log_nodes(cluster):
     cluster.shut_down()
+    old_addresses = cluster.join
     for node in cluster.logs:
         node.address = f"127.0.0.1:{next(nodes._ports)}"
     cluster.join = ",".join(node.address for node in cluster.logs)
     for node in cluster.nodes:
         node.join = cluster.join
         node.start()
-    recover = ("admin", "force-recovery", "--accept-data-loss")
+    recover = ("admin", "force-recovery", "--accept-data-loss", "--without", old_addresses)
     assert wait_for(lambda: cluster.admin(*recover, check=False).returncode == 0, 60)
     assert wait_for(lambda: is_up(cluster), 90)
     cluster.client("staleness", "accept-loss")
