@@ -224,7 +224,7 @@ impl Replica {
             let behind = |_| Refusal::NotReady("the new voters have not caught up".into());
             self.confirm_among(target.clone(), index, deadline, work).await.map_err(behind)?;
         }
-        if next.voters().len() == 1 {
+        if next.voters().len() == 1 && next.voters() != current.voters() {
             timeout_at(deadline, self.announce_sole_voter(next.voters()))
                 .await
                 .map_err(|_| Refusal::NotReady("no shard has heard of the sole voter".into()))?;
