@@ -59,6 +59,10 @@ pub struct Traffic {
     /// Shell commands that kill a zone's nodes and, five minutes later, start them again
     #[arg(long, num_args = 2, value_names = ["KILL", "START"], conflicts_with = "loss")]
     pub zone: Vec<String>,
+    /// Shell commands that slow a machine and, a minute later, stop doing so
+    #[arg(long, num_args = 2, value_names = ["SLOW", "RESTORE"], conflicts_with_all = ["loss", "zone"])]
+    #[serde(default)]
+    pub slow_machine: Vec<String>,
     /// After the calm, --flood-key offers twice this many searches a second: the most that the cluster answers
     #[arg(long, value_name = "CAPACITY", value_parser = value_parser!(u32).range(1..=1_000_000))]
     #[arg(conflicts_with = "overload")]
@@ -83,9 +87,9 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// Whether a node or a zone is lost.
+    /// Whether a node or a zone is lost, or a part of a machine.
     pub fn has_loss(&self) -> bool {
-        [&self.loss, &self.zone].iter().any(|commands| !commands.is_empty())
+        [&self.loss, &self.zone, &self.slow_machine].iter().any(|commands| !commands.is_empty())
     }
 }
 

@@ -27,6 +27,7 @@ const SKEW_SECONDS: Seconds = 60.0;
 const DUMP_SECONDS: Seconds = 50.0;
 const LOSS_SECONDS: Seconds = 25.0;
 const ZONE_LOSS_SECONDS: Seconds = 300.0;
+const SLOW_MACHINE_SECONDS: Seconds = 60.0;
 const FLOOD_FACTOR: u32 = 2;
 const OVERLOAD_FACTOR: u32 = 3;
 /// After an overload, the cluster has this long to be as it was before.
@@ -105,12 +106,12 @@ impl Plan {
         self.traffic.mass_seal.then(|| self.upset_time() + MASS_SEAL_AFTER)
     }
 
-    /// The shell commands that lose a node or a zone and bring it back, each with its time.
+    /// The shell commands that lose or slow a node or a zone and bring it back, each with its time.
     pub fn loss(&self) -> impl Iterator<Item = (&String, Seconds)> {
         let times = |away| [self.upset_time(), self.upset_time() + away];
         let of_node = self.traffic.loss.iter().zip(times(LOSS_SECONDS));
         let of_zone = self.traffic.zone.iter().zip(times(ZONE_LOSS_SECONDS));
-        of_node.chain(of_zone)
+        of_node.chain(of_zone).chain(self.traffic.slow_machine.iter().zip(times(SLOW_MACHINE_SECONDS)))
     }
 
     /// The flood's rate, and when it runs.

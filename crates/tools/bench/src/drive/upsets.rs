@@ -29,7 +29,7 @@ pub(super) async fn mass_seal(driver: &Driver) -> Result<Vec<MassSeal>> {
     try_join_all(documents.chunks(DELETES_PER_BATCH).map(seal)).await
 }
 
-/// Runs the user's commands that kill a node or a zone and start it again.
+/// Runs the user's commands that kill or slow a node or a zone, and undo that.
 pub(super) async fn loss(driver: &Driver) -> Result<()> {
     let Driver { plan, part, clock, .. } = driver;
     for (command, time) in plan.loss().filter(|_| part.is_first()) {

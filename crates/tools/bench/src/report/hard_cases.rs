@@ -117,7 +117,7 @@ mod tests {
 
     #[test]
     fn a_loss_may_cost_five_seconds_and_few_searches() {
-        for options in ["--loss kill start", "--zone kill start"] {
+        for options in ["--loss kill start", "--zone kill start", "--slow-machine slow restore"] {
             assert_eq!(verdicts(options, 30..35, 35), [true, true]);
             assert_eq!(verdicts(options, 30..35, 36), [true, false]);
             assert_eq!(verdicts(options, 35..36, 301), [false, false]);
