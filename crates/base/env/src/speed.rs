@@ -30,6 +30,7 @@ struct State {
     search_time: Duration,
     disk_time: Duration,
     core: Option<SimulatedCore>,
+    rivals: u32,
 }
 
 impl Speed {
@@ -69,6 +70,15 @@ impl Speed {
             Some(core) => core.cost = cost,
             None => *core = Some(SimulatedCore::new(cost)),
         }
+    }
+
+    /// So many other programs take that core in turns with the searches.
+    pub fn set_rivals(&self, rivals: u32) {
+        self.state.lock().rivals = rivals;
+    }
+
+    pub(crate) fn search_slowdown(&self) -> u32 {
+        1 + self.state.lock().rivals
     }
 
     pub(crate) fn core(&self) -> Option<SimulatedCore> {

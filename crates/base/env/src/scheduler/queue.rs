@@ -237,7 +237,8 @@ impl<New, Parked> Queue<New, Parked> {
         self.busy += length;
         self.lines.charge(turn.stake, length);
         if turn.served.is_zero() {
-            self.lines.note_first_turn(turn.kind, length.min(self.turn));
+            // Time that another program took from the turn counts too: the next job has waited for it.
+            self.lines.note_first_turn(turn.kind, length.min(STALL));
             let weights = [LEAST_PARKED_WEIGHT, self.parked_weight(Some(turn.stake)) - LEAST_PARKED_WEIGHT];
             for (credit, weight) in self.parked_credits.iter_mut().zip(weights).filter(|it| it.1 > 0.0) {
                 // The bound keeps credit that went unused from being spent in one stretch.

@@ -73,9 +73,10 @@ impl SimulatedCore {
             job.left = Duration::ZERO;
         }
         let (core, own_env, length) = (self.clone(), env.clone(), job.left.min(queue.turn));
+        let slowdown = env.0.speed.as_ref().map_or(1, |speed| speed.search_slowdown());
         env.spawn(async move {
             if !length.is_zero() {
-                tokio::time::sleep(length).await;
+                tokio::time::sleep(length * slowdown).await;
             }
             job.left -= length;
             if job.left.is_zero() {

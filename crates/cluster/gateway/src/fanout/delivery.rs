@@ -1,7 +1,7 @@
 //! The one loop that sees calls answered: it sends them in batches, and sends again only what is unanswered.
 //!
 //! Every attempt at a call sends the same bytes, naming the same commits, so it never matters whose reply is used.
-//! A call is never repeated for being slow work, since a shard that is working says so.
+//! A call is never repeated for being slow work, since a shard that is working says so, but only for being on a slow machine.
 
 use std::{
     future::poll_fn,
@@ -32,6 +32,8 @@ use super::{
 const SILENCE: Duration = Duration::from_millis(55);
 /// A batch is hedged if it has waited this long for commits, or another replica's queue is this much shorter.
 const LATE: Duration = Duration::from_millis(25);
+/// A replica that takes this many times as long over each search has lost most of its cores. Another soon overtakes it.
+const SLOWER: u32 = 2;
 /// Delays that differ by less than this are equal, so that gateways with the same figures choose differently.
 const DELAY_NOISE: Duration = Duration::from_millis(2);
 
@@ -221,9 +223,13 @@ impl Delivery {
             return Some(Need::Replica);
         }
         let peers = self.replicas[usize::from(replica.partition)].iter().map(|peer| peer.standing());
-        let soonest = peers.filter(Standing::is_sound).map(|peer| peer.delay(0)).min()?;
+        let peers = Vec::from_iter(peers.filter(Standing::is_sound));
+        let soonest = peers.iter().map(|peer| peer.delay(0)).min()?;
         let is_late = standing.transit + standing.queue_wait > 2 * soonest + LATE;
-        (is_quiet || *is_behind || is_late).then_some(Need::Hedge)
+        let is_slow = peers.iter().any(|peer| {
+            standing.wait_per_search() > SLOWER * peer.wait_per_search() && sent.elapsed() > 2 * peer.delay(0)
+        });
+        (is_quiet || *is_behind || is_late || is_slow).then_some(Need::Hedge)
     }
 
     fn take_slices(&mut self, context: &mut Context<'_>) {

@@ -282,6 +282,17 @@ async fn calls_leave_a_replica_that_lacks_their_commits_or_has_a_sudden_queue() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_work_is_repeated_once_its_replica_gets_through_searches_far_slower_than_another() {
+    for (micros, calls) in [(190, 1), (400, 2)] {
+        let partition = Partition::start().await;
+        partition.favour_the_first().await;
+        partition.scripts[0].lock().load.wait_per_search = Duration::from_micros(micros);
+        partition.call(100).await.unwrap();
+        assert_eq!(partition.calls(), calls);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_call_that_a_full_replica_refuses_goes_to_another() {
     let partition = Partition::start().await;
     partition.scripts[0].lock().refusal = Some(Refusal::Overloaded);

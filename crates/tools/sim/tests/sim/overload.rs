@@ -2,7 +2,11 @@
 //!
 //! Each shard has one core with the real queue. A search takes it [`COST`], so three replicas answer [`CAPACITY`] a second.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -13,7 +17,7 @@ use tidemark_gateway::{
     keys::{self, Key},
 };
 use tidemark_sim::{Client, Cluster, Shape, block_on, filings};
-use tidemark_wire::map::Role;
+use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{delete, loaded, seconds};
@@ -46,6 +50,8 @@ fn caller(name: &str, share: u16) -> Caller {
 struct Outcome {
     answered: usize,
     missed: usize,
+    /// Answered after 200 ms.
+    late: usize,
     p99_ms: u128,
 }
 
@@ -68,7 +74,8 @@ async fn offer(caller: &Caller, gateways: &[Client], load: f64, during: Range<u6
     let mut took = Vec::from_iter(all.iter().flatten());
     took.sort_unstable();
     let p99_ms = took.get(took.len() * 99 / 100).map_or(0, |it| it.as_millis());
-    let outcome = Outcome { answered: took.len(), missed: all.len() - took.len(), p99_ms };
+    let late = took.iter().filter(|it| it.as_millis() >= 200).count();
+    let outcome = Outcome { answered: took.len(), missed: all.len() - took.len(), late, p99_ms };
     eprintln!("{load} of the capacity, in {during:?}: {outcome:?}");
     outcome
 }
@@ -136,4 +143,63 @@ fn an_analyst_and_deletes_get_through_a_flood_of_many_keys() {
         assert!(analyst.missed == 0 && analyst.p99_ms < 200, "{analyst:?}");
         assert!(floods.iter().all(|flood| (0.04..0.06).contains(&part(flood, 5))), "{floods:?}");
     });
+}
+
+/// Costs as uneven as real searches', with the same mean: one in fifty takes fifteen times that.
+async fn uneven_cluster() -> (Arc<Cluster>, Vec<Client>) {
+    let (cluster, clients) = cluster(3).await;
+    cluster
+        .with_role(Role::Shard)
+        .iter()
+        .zip(0..)
+        .for_each(|(shard, seed)| set_uneven_costs(&cluster, shard, seed));
+    (cluster, clients)
+}
+
+fn set_uneven_costs(cluster: &Cluster, shard: &Address, seed: u64) {
+    let random = Mutex::new(StdRng::seed_from_u64(seed));
+    cluster.bed.speed(shard).set_search_cost(move |_, kind| {
+        Duration::from_millis(match (kind, random.lock().unwrap().random_range(0..100)) {
+            (Kind::Lookup, _) => 0,
+            (_, 0..2) => 45,
+            (_, 2..12) => 7,
+            (_, 12..64) => 2,
+            _ => 1,
+        })
+    });
+}
+
+#[test]
+fn a_killed_shard_costs_only_what_the_others_cannot_answer() {
+    for (load, most_missed) in [(0.55, 0.001), (0.7, 0.05)] {
+        block_on(async {
+            let (cluster, gateways) = uneven_cluster().await;
+            let (usual, shard) = (caller("usual", 1), &cluster.with_role(Role::Shard)[0]);
+            let loss = async {
+                sleep(seconds(1)).await;
+                cluster.kill(shard);
+                sleep(seconds(12)).await;
+                cluster.boot(shard);
+                set_uneven_costs(&cluster, shard, 9);
+            };
+            let (usual, ()) = tokio::join!(offer(&usual, &gateways, load, 0..16, 1), loss);
+            assert!((usual.missed as f64) < most_missed * usual.answered as f64, "{usual:?}");
+        });
+    }
+}
+
+#[test]
+fn searches_go_around_a_shard_that_has_lost_most_of_its_core() {
+    for (load, rivals) in [(0.3, 3), (0.55, 3)] {
+        block_on(async {
+            let (cluster, gateways) = uneven_cluster().await;
+            let (usual, shard) = (caller("usual", 1), &cluster.with_role(Role::Shard)[0]);
+            let hog = async {
+                sleep(seconds(1)).await;
+                cluster.bed.speed(shard).set_rivals(rivals);
+            };
+            let (usual, ()) = tokio::join!(offer(&usual, &gateways, load, 0..10, 1), hog);
+            assert!(usual.missed == 0 && usual.late * 200 < usual.answered, "{usual:?}");
+        });
+    }
 }
