@@ -44,6 +44,11 @@ groups:
         for: 5m
         annotations:
           summary: Searches wait for the cores of shard {{ $labels.node }}. The gateways' slow-search log names the keys.
+      - alert: TidemarkNoHeadroom
+        expr: max by (of) (avg_over_time(tidemark_load_after_loss[5m])) > 0.85
+        for: 10m
+        annotations:
+          summary: The present load would not survive the loss of a {{ $labels.of }}. `tidemark status` says where to add nodes.
       - alert: TidemarkDiskFilling
         expr: min by (node) (tidemark_node_disk_free_bytes / tidemark_node_disk_total_bytes) < 0.15
         for: 1m

@@ -60,8 +60,8 @@ pub use search::{
 };
 pub use session::Session;
 pub use status::{
-    IndexStatus, LogRetention, MigrationStatus, NodeRole, NodeState, NodeStatus, NodeUsage, SplitPhase,
-    SplitShard, SplitStatus, Status, Usage, WriterStatus, ZoneShortfall,
+    AfterLoss, Headroom, IndexStatus, LogRetention, MigrationStatus, NodeRole, NodeState, NodeStatus,
+    NodeUsage, SplitPhase, SplitShard, SplitStatus, Status, Usage, WriterStatus, ZoneShortfall,
 };
 pub use vector::{Tokens, Vector, tokens_as_stored};
 pub use waiver::{WaiverRequest, WaiverResponse};

@@ -18,6 +18,8 @@ pub struct Status {
     pub awaiting_adoption: Vec<String>,
     /// The partitions, and the voters, that are ready in fewer zones than they should be.
     pub zone_shortfalls: Vec<ZoneShortfall>,
+    /// Null while a partition has no ready replica, or a node has only just started.
+    pub headroom: Option<Headroom>,
     pub partitions: u16,
     /// Null unless the partitions are being split.
     pub split: Option<SplitStatus>,
@@ -48,6 +50,29 @@ pub struct Status {
     pub documents_to_resplit: u64,
     /// A shard's migration is waiting, because its disk is nearly full.
     pub resplit_lacks_room: bool,
+}
+
+/// Whether the searches of the last 20 s or so would survive a loss.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Headroom {
+    /// The part of their capacity that the busiest partition's shards use, or the gateways if that is more.
+    pub load: f64,
+    pub shard: AfterLoss,
+    /// Null if the nodes name no zones.
+    pub zone: Option<AfterLoss>,
+}
+
+/// The worst loss of one shard, or of one zone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AfterLoss {
+    /// The shard's address, or the zone's name.
+    pub lost: String,
+    /// Whose shards would be the busiest. Null for the gateways.
+    pub partition: Option<u16>,
+    /// The part of their capacity that they would be asked for. Null if none would be left.
+    pub load: Option<f64>,
+    /// That is at most 0.85.
+    pub survives: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

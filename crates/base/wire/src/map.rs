@@ -281,7 +281,7 @@ impl Call for Adopt {
 }
 
 /// For operators alone: nothing is decided from it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Vitals {
     /// Of the disk that has the node's data folder. None if it does not say.
     pub disk_free_bytes: Option<u64>,
@@ -290,6 +290,17 @@ pub struct Vitals {
     pub warnings: u64,
     /// How long a virtual machine's cores have waited for its host, as their mean.
     pub stolen_ms: Option<u64>,
+    /// None in a node's first second.
+    pub core_use: Option<CoreUse>,
+}
+
+/// A node's cores, and moving means of how many it uses.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CoreUse {
+    pub cores: u16,
+    pub busy: f32,
+    /// The time that searches hold a core, also while another program or thread has taken it from them.
+    pub searching: f32,
 }
 
 /// To the map's leader: the last vitals of each node that is up.

@@ -213,6 +213,12 @@ fn register_nodes(registry: &mut Registry, readings: &Readings) {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
+    let headroom = || status.headroom.iter();
+    let help = "The part of their capacity that the busiest partition's shards, or the gateways, use";
+    headroom().for_each(|it| registry.register("load", help, ConstGauge::new(it.load)));
+    let losses = headroom().flat_map(|it| [("shard", Some(&it.shard)), ("zone", it.zone.as_ref())]);
+    let loads = losses.filter_map(|(of, loss)| Some(([("of", of.to_owned())], loss?.load?)));
+    register_gauges(registry, ("load_after_loss", "What that would be after the worst such loss"), loads);
     let help = "The part of its budget that holds use, on the fullest shard";
     registry.register("hold_budget_used", help, ConstGauge::new(readings.hold_budget_used));
     let help = "How long a search would wait for a thread, in the partition where that is longest";

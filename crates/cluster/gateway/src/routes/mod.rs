@@ -5,6 +5,7 @@ mod closure;
 mod doubts;
 mod erasure;
 mod fields;
+mod headroom;
 mod holds;
 mod landing;
 mod lost_batches;

@@ -62,7 +62,7 @@ pub(super) async fn look(
     let survey = &views.waves.next().await.survey;
     let saved = PerIndex::from_fn(|index| saved(services, index, survey, sequencers[index].as_ref()));
     let build = |node: &Member| upgrade.as_ref()?.builds.get(&node.address);
-    let status = Status {
+    let mut status = Status {
         doubts: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts).sum(),
         doubts_of_upgrade: survey.furthest(Index::Keyword).flatten().map(|it| it.doubts_of_upgrade).sum(),
         documents_to_resplit: migrations.values().map(|it| it.rows_left).sum(),
@@ -103,7 +103,9 @@ pub(super) async fn look(
         models: settings.models.clone(),
         cluster: format!("{cluster:032x}"),
         closed: views.closed(),
+        headroom: None,
     };
+    status.headroom = super::headroom::headroom(&status.nodes, &vitals);
     (status, sequencers, copies)
 }
 

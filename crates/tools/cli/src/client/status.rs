@@ -7,8 +7,8 @@ use indicatif::HumanBytes;
 use tidemark_client::{
     Client, ClientOptions,
     api::{
-        IndexStatus, MigrationStatus, NodeRole, NodeState, NodeStatus, SplitPhase, SplitStatus, Status,
-        ZoneShortfall,
+        AfterLoss, Headroom, IndexStatus, MigrationStatus, NodeRole, NodeState, NodeStatus, SplitPhase,
+        SplitStatus, Status, ZoneShortfall,
     },
 };
 use tidemark_core::Index;
@@ -97,6 +97,7 @@ fn describe(status: &Status) -> String {
             nodes,
         ),
     ];
+    parts.extend(status.headroom.as_ref().map(describe_headroom));
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.closed.iter().map(|closed| format!("Searches are refused: {}.", closed.message)));
     parts.extend((status.doubts > 0).then(|| super::doubts::summary(status.doubts)));
@@ -128,6 +129,26 @@ fn describe_throttles(status: &Status) -> Vec<String> {
     let mut causes = Vec::from_iter(status.indexes.values().filter_map(|it| it.throttled_because.as_ref()));
     causes.dedup();
     causes.into_iter().map(|cause| format!("Puts get this answer: {}.", inert(cause))).collect()
+}
+
+fn describe_headroom(Headroom { load, shard, zone }: &Headroom) -> String {
+    let line = |kind, AfterLoss { lost, partition, load, survives }: &AfterLoss| {
+        let (lost, pool) =
+            (inert(lost), partition.map_or("the gateways".into(), |it| format!("partition {it}")));
+        match load.map(|load| 100.0 * load) {
+            Some(load) if *survives => {
+                format!("\nIt would survive the loss of any {kind}, at up to {load:.0}%.")
+            }
+            Some(load) => format!(
+                "\nIt would not survive the loss of {kind} {lost}, which would put {pool} at {load:.0}%. Add nodes there."
+            ),
+            None => format!(
+                "\nIt would not survive the loss of {kind} {lost}, which would leave {pool} with no node."
+            ),
+        }
+    };
+    let zone = zone.as_ref().map(|zone| line("zone", zone)).unwrap_or_default();
+    format!("The load is {:.0}% of the capacity.{}{zone}", 100.0 * load, line("shard", shard))
 }
 
 fn describe_lost_batches(index: Index, status: &IndexStatus) -> Option<String> {

@@ -75,3 +75,18 @@ async fn status_and_metrics_name_each_node_writer_and_key() {
         assert!(metrics.contains(line), "{line} is not in {metrics}");
     }
 }
+
+#[tokio::test]
+async fn status_says_whether_the_load_would_survive_a_loss() {
+    let mut cluster = Cluster::start().await;
+    cluster.search(json!({"session": cluster.load(&ranked(0..20)).await})).await;
+    let headroom = async |cluster: &Cluster| cluster.client.status().await.unwrap().headroom;
+    let before = eventually("the nodes have told of their cores", async || headroom(&cluster).await).await;
+    assert!(before.shard.load.is_some() && before.zone.is_none(), "{before:?}");
+    cluster.node("shard-1").kill().await;
+    let last_copy = async || headroom(&cluster).await.filter(|it| it.shard.load.is_none());
+    let after = eventually("a partition has one copy", last_copy).await;
+    let shown = crate::commands::tidemark(&["status", "--url", &cluster.url]).await.unwrap();
+    let line = format!("It would not survive the loss of shard {}, which would leave", after.shard.lost);
+    assert!(!after.shard.survives && shown.contains(&line), "{shown}");
+}
