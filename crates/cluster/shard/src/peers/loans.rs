@@ -11,7 +11,7 @@ use tidemark_wire::{
     Refusal,
     replica::{CutLentFile, LentFile, ReadLentFile},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// Keeps a source's link and disk mostly for searches. Each finished copy becomes a source in turn.
 const MAX_LOANS: usize = 2;
@@ -19,8 +19,17 @@ const MAX_LOANS: usize = 2;
 const BETWEEN_LOANS: Duration = Duration::from_millis(500);
 /// A loan keeps merged files on disk, so one whose borrower has gone quiet ends.
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(20);
-/// The most that a source sends for each of its cores while it has searches. It takes about a quarter of them.
+/// The most that a source sends for each of its cores while it has searches, and for each peer that it stands in for. It
+/// takes up to a quarter of them.
 const PACED_BYTES_PER_SECOND: f64 = 32e6;
+const MOST_SHARERS: usize = 4;
+/// A chunk gives way to a queue of searches that is longer than this, which is well short of where they are shed...
+const SHORT_QUEUE: Duration = Duration::from_millis(15);
+/// ...but no longer than this.
+const LONGEST_GIVING_WAY: Duration = Duration::from_millis(250);
+/// A queue that lasts this long shows that the replicas are too few, which only the end of the copy will mend.
+const LASTING_QUEUE: Duration = Duration::from_secs(1);
+const QUEUE_POLL: Duration = Duration::from_millis(5);
 /// A source counts as having searches for this long after the last.
 const RECENT: Duration = Duration::from_secs(2);
 
@@ -34,6 +43,8 @@ pub(crate) struct Loans {
 struct Pace {
     /// The search threads' total time at the last look, and when it last rose.
     searched: (Duration, Option<Instant>),
+    /// Since when every look has found a queue.
+    queued_since: Option<Instant>,
     next_turn: Option<Instant>,
     next_loan: Option<Instant>,
 }
@@ -89,8 +100,25 @@ impl Loans {
         Ok(bytes)
     }
 
-    /// When so many bytes may be sent, given the load of this node's search threads.
-    pub fn turn(&self, bytes: usize, searches: LaneLoad) -> Instant {
+    /// Waits until so many bytes may be sent. `searches` gives the load of this node's search threads.
+    ///
+    /// Replicas' files differ, so a copy has one source. But gateways move searches from a busy replica to its peers, so all
+    /// of them bear the cost, and the source sends for all: `sharers` is the ready replicas for each that needs a copy.
+    pub async fn until_turn(&self, bytes: usize, sharers: usize, searches: impl Fn() -> LaneLoad) {
+        sleep_until(self.turn(bytes / sharers.clamp(1, MOST_SHARERS), searches())).await;
+        let latest = Instant::now() + LONGEST_GIVING_WAY;
+        while self.gives_way(searches()) && Instant::now() < latest {
+            sleep(QUEUE_POLL).await;
+        }
+    }
+
+    fn gives_way(&self, searches: LaneLoad) -> bool {
+        let since = &mut self.pace.lock().queued_since;
+        *since = (searches.wait > SHORT_QUEUE).then(|| since.unwrap_or_else(Instant::now));
+        since.is_some_and(|since| since.elapsed() < LASTING_QUEUE)
+    }
+
+    fn turn(&self, bytes: usize, searches: LaneLoad) -> Instant {
         let (mut pace, now) = (self.pace.lock(), Instant::now());
         if searches.busy != pace.searched.0 {
             pace.searched = (searches.busy, Some(now));
@@ -203,5 +231,27 @@ mod tests {
         assert_eq!(send(&|_| 400).await, 2.0);
         tokio::time::sleep(RECENT).await;
         assert_eq!((reserve(2), reserve(3)), (Ok(()), Err(Refusal::Overloaded)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_source_sends_for_its_peers_too_and_gives_way_to_a_queue_unless_that_lasts() {
+        // The seconds that 320 MB take, and how many of their 200 chunks go while searches queue.
+        let send = async |sharers, is_queued: fn(u128) -> bool| {
+            let (loans, started, mut in_the_way) = (Loans::default(), Instant::now(), 0);
+            let searches = || {
+                let wait =
+                    if is_queued(started.elapsed().as_millis()) { 4 * SHORT_QUEUE } else { Duration::ZERO };
+                LaneLoad { threads: 1, busy: RECENT + started.elapsed(), wait, ..LaneLoad::default() }
+            };
+            for _ in 0..200 {
+                loans.until_turn(1_600_000, sharers, searches).await;
+                in_the_way += usize::from(!searches().wait.is_zero());
+            }
+            (started.elapsed().as_secs_f64().round(), in_the_way)
+        };
+        assert_eq!(send(1, |_| false).await, (10.0, 0));
+        assert_eq!(send(2, |_| false).await, (5.0, 0));
+        assert_eq!(send(2, |millis| millis % 400 < 200).await, (9.0, 0));
+        assert_eq!(send(2, |_| true).await, (6.0, 200));
     }
 }

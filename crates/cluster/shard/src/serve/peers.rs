@@ -6,9 +6,9 @@ use tidemark_env::Lane;
 use tidemark_rpc::Router;
 use tidemark_wire::{
     Refusal,
+    map::NodeState,
     replica::{CutLentFile, LendFiles, ReadLentFile, RelayChanges, RelayRecords, ReturnFiles},
 };
-use tokio::time::sleep_until;
 
 use crate::shard::Shard;
 
@@ -35,7 +35,12 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, async |shard, request: ReadLentFile, _| {
         let replica = shard.open_replica()?;
         let chunk = replica.loans.read(&request)?;
-        sleep_until(replica.loans.turn(chunk.len(), shard.env.load(Lane::Search))).await;
+        let map = shard.map();
+        let ready = shard.ready_replicas(replica.partition).len();
+        let filling = map.holders(replica.partition).filter(|it| it.state == NodeState::CatchingUp).count();
+        // A split's children borrow from all their parent's replicas at once.
+        let sharers = if map.partitionings().filling().is_some() { 1 } else { ready / filling.max(1) };
+        replica.loans.until_turn(chunk.len(), sharers, || shard.env.load(Lane::Search)).await;
         // The copy pages the file in, away from the network's threads.
         Ok(shard.env.run(Lane::Heavy, move || chunk.to_vec().into()).await)
     });
