@@ -23,7 +23,7 @@ from tidemark import AsyncClient
 
 Json = dict[str, Any]
 
-MIRANDA, MCCULLOCH, SHORT_OPINION = "107252", "1320585", "107255"
+MIRANDA, SHORT_OPINION = "107252", "107254"
 SENTENCE = 'He "has a right to remain silent." Miranda v. Arizona, 384 U.S. 436, 444 (1966).'
 
 
@@ -96,7 +96,7 @@ async def main() -> None:
             rows[f"Check {len(draft):,} characters: {len(found):,} citations, {cases} cases"] = {
                 "text": draft
             }
-        for id in [SHORT_OPINION, MCCULLOCH]:
+        for id in [SHORT_OPINION, MIRANDA]:
             rows[f"`cites`, {(await client.search(cites=id, total=True)).total:,} citing"] = {"cites": id}
         for id in [SHORT_OPINION, MIRANDA]:
             rows[f"`like` {len(await text_of(client, id)):,} characters"] = {"like": id}

@@ -194,6 +194,85 @@ fn any_other_change_is_not_found() {
     assert!(OPINION[nearest.unwrap()].contains("applies to every officer who acts in good"));
 }
 
+/// Whether `text` bears out the words, in a draft that says that it leaves out citations.
+fn is_found_in(text: &str, words: &str) -> bool {
+    let citation = read(&format!("“{words}” {CITE} (cleaned up).")).citations.pop().unwrap();
+    Opinion::new(text, &[]).find(&citation.quotations[0], &citation.text, None).unwrap().is_found
+}
+
+#[test]
+fn no_bracket_or_ellipsis_hides_or_adds_a_negation() {
+    let text = "The trial court did not err in admitting the confession. The prosecution may not, for any of these \
+        reasons, use statements of that kind. Neither the city nor the county gave money to the church. \
+        The law binds not only the clerk but also the judge.";
+    for (words, expected) in [
+        ("[The trial court] err[ed] in admitting the confession.", false),
+        ("[The judge] did not err in admitting the confession.", true),
+        ("[The judge did not] err in admitting the confession.", true),
+        (". . . err in admitting the confession.", false),
+        ("The trial court did [err].", false),
+        ("The trial court did . . . .", false),
+        ("The trial court did [not err].", true),
+        ("The trial [judge went on to] err in admitting the confession.", false),
+        ("The trial court did not [not] err in admitting the confession.", false),
+        ("The trial court did [never not] err in admitting the confession.", false),
+        ("The trial court did not err in [not] admitting the confession.", false),
+        ("The prosecution may . . . use statements of that kind.", false),
+        ("The prosecution may [always] use statements of that kind.", false),
+        ("The prosecution may not . . . use statements of that kind.", true),
+        ("[The county] gave money to the church.", false),
+        ("the county [never] gave money to the church.", true),
+        ("The law binds . . . the clerk [and] the judge.", true),
+    ] {
+        assert_eq!(is_found_in(text, words), expected, "{words}");
+    }
+}
+
+#[test]
+fn only_a_citation_may_be_left_out_as_one() {
+    for (between, expected) in [
+        (", see Stahl v. Ohio, 392 U.S. 1, 20 (1968) (holding so in 1968),", true),
+        (" (see 26 U.S.C. § 501)", true),
+        (", id., at 22,", true),
+        (" (but not after 1990)", false),
+        (" (except those hired before 1985)", false),
+        (" (unless renewed by June 1, 2001)", false),
+        (" (1990)", false),
+        (" (except under 26 U.S.C. § 501)", false),
+        (" (until it is sold), see 392 U.S. 1,", false),
+        (", in Texas, see 392 U.S. 1,", false),
+        (", Texas 1990,", false),
+    ] {
+        let text = format!("The employer is exempt{between} from the tax on wages.");
+        assert_eq!(
+            is_found_in(&text, "The employer is exempt from the tax on wages."),
+            expected,
+            "{between}"
+        );
+    }
+}
+
+#[test]
+fn a_quotation_is_tested_or_listed_however_it_is_set() {
+    let words = "The State may freely use such statements";
+    for (draft, is_sure) in [
+        (format!("As the court held in {CITE}:\n\n> {words}.\n\nSo we win."), Some(true)),
+        (format!("As the court held in {CITE}:\n\n    {words}.\n\nSo we win."), Some(true)),
+        (format!("As the court held in {CITE}:\n\n“{words}.”\n\nSo we win."), Some(true)),
+        (format!("As the court held in {CITE}:\n\n{words}.\n\nSo we win."), Some(false)),
+        (format!("The court held that ‘{words}.’ {CITE}."), Some(true)),
+        (format!("The court held that ‘{words}’. {CITE}."), Some(true)),
+        (format!("See {CITE}. The court held that ‘{words}.’"), None),
+        (format!("See {CITE}. It went on.\n\n> {words}.\n\nSo we win."), None),
+    ] {
+        let Draft { citations, unchecked } = read(&draft);
+        let tested = citations[0].quotations.first().map(|it| (it.place.clone(), it.is_sure));
+        assert_eq!(tested.as_ref().map(|it| it.1), is_sure, "{draft}");
+        let place = tested.map_or_else(|| unchecked[0].0.clone(), |it| it.0);
+        assert!(at(&draft, &place).starts_with(words), "{draft}");
+    }
+}
+
 #[test]
 fn a_page_is_judged_only_where_both_are_known() {
     let judged = |words: &str, cite: &str| {
@@ -357,6 +436,9 @@ const PIECES: &[&str] = &[
     "The rule applies",
     "to",
     "not",
+    "[not]",
+    "[a b]",
+    "ß",
     "the",
     "$",
     "%",

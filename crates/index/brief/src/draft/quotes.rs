@@ -46,23 +46,26 @@ pub fn quoted(text: &str) -> Vec<Range<usize>> {
     all
 }
 
-const SINGLE_MARKS: [char; 4] = ['\'', '‘', '’', '`'];
+pub const SINGLE_MARKS: [char; 4] = ['\'', '‘', '’', '`'];
 
 pub fn without_single_marks(quotation: &str) -> Option<&str> {
     Some(quotation.strip_prefix(SINGLE_MARKS)?.strip_suffix(SINGLE_MARKS)?.trim())
 }
 
-/// Such a mark is an apostrophe too. So it closes no quotation after an `s` or within a word.
+/// Such a mark is an apostrophe too. So it closes no quotation within a word, and one after an `s` only if no other does.
 fn in_single_marks(text: &str) -> Vec<Range<usize>> {
-    let (mut all, mut open) = (Vec::new(), None);
-    for (at, mark) in text.match_indices(['\'', '‘', '’', '`', '\n']) {
+    let (mut all, mut open, mut after_plural) = (Vec::new(), None, None);
+    for (at, mark) in text.match_indices(['\'', '‘', '’', '`', '\n']).chain([(text.len(), "")]) {
         let (before, after) = (&text[..at], &text[at + mark.len()..]);
-        let is_led = before.is_empty() || before.ends_with([' ', '\n', '(']);
-        if mark == "\n" {
-            open = None;
-        } else if is_led && mark != "’" && after.starts_with(|it: char| it.is_alphabetic() || it == '[') {
-            open = Some(at);
-        } else if !after.starts_with(char::is_alphanumeric) && !before.ends_with('s') {
+        let opens = (before.is_empty() || before.ends_with([' ', '\n', '(']))
+            && mark != "’"
+            && after.starts_with(|it: char| it.is_alphabetic() || it == '[');
+        if mark.trim().is_empty() || opens {
+            all.extend(open.zip(after_plural.take()).map(|(start, end)| start..end));
+            open = (!mark.trim().is_empty()).then_some(at);
+        } else if !after.starts_with(char::is_alphanumeric) && before.ends_with('s') {
+            after_plural = Some(at + mark.len());
+        } else if !after.starts_with(char::is_alphanumeric) {
             all.extend(open.take().map(|start| start..at + mark.len()));
         }
     }

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use super::{
     mentions::{Form, Mention},
-    prose::Prose,
-    quotes::MARKS,
+    prose::{Paragraph, Prose},
+    quotes::{MARKS, SINGLE_MARKS},
 };
 
 /// Longer ones first. The others say that the authority is not the source of what precedes.
@@ -171,30 +171,48 @@ impl<'a> Outline<'a> {
                 blocks.push(block);
             }
         }
-        blocks.extend(self.blocks_after_citations(&blocks));
+        blocks.extend(self.blocks_with_no_citation_after(&blocks));
         blocks.sort_by_key(|block| block.start);
         self.quotations.retain(|inner| !is_within(&blocks, inner.start));
         self.quotations.extend(blocks);
         self.quotations.sort_by_key(|quotation| quotation.start);
     }
 
-    /// The paragraphs that are set off after one such as `As Miranda, 384 U.S. at 444, explains:`, and are none of the `known`.
-    fn blocks_after_citations(&self, known: &[Range<usize>]) -> Vec<Range<usize>> {
+    /// The paragraphs that are marked with `>`, or follow one such as `As Miranda, 384 U.S. at 444, explains:`, and are none
+    /// of the `known`.
+    fn blocks_with_no_citation_after(&self, known: &[Range<usize>]) -> Vec<Range<usize>> {
+        let Prose { text, paragraphs, .. } = self.prose;
         let cites = |bytes: &Range<usize>| {
             let next = self.mentions.get(self.mentions.partition_point(|it| it.bytes.start < bytes.start));
             next.is_some_and(|it| it.bytes.start < bytes.end)
         };
-        let pairs = self.prose.paragraphs.windows(2).filter(|pair| {
-            let (lead, block) = (&pair[0], &pair[1]);
-            (block.is_marked || block.indent > lead.indent)
-                && self.prose.text[lead.bytes.clone()].ends_with(':')
-                && cites(&lead.bytes)
-                && !cites(&block.bytes)
-                && [known, &self.quotations].iter().all(|others| {
-                    !is_within(others, block.bytes.start + 1) && !is_within(others, block.bytes.end)
-                })
-        });
-        pairs.map(|pair| pair[1].bytes.clone()).collect()
+        let is_block = |&(place, block): &(usize, &Paragraph)| {
+            let is_led = paragraphs[..place].last().is_some_and(|lead| {
+                text[lead.bytes.clone()].ends_with(':')
+                    && cites(&lead.bytes)
+                    && (block.indent > lead.indent || !cites(&block.bytes))
+            });
+            let is_free = |others: &&[Range<usize>]| {
+                let ends = [block.bytes.start + 1, block.bytes.end.saturating_sub(1), block.bytes.end];
+                !ends.into_iter().any(|at| is_within(others, at))
+            };
+            (is_led || (block.is_marked && !cites(&block.bytes)))
+                && [known, &self.quotations].iter().all(is_free)
+        };
+        paragraphs.iter().enumerate().filter(is_block).map(|(_, block)| block.bytes.clone()).collect()
+    }
+
+    /// Whether it has marks, or is set off and no list. Any other paragraph may be the writer's own.
+    fn is_surely_quoted(&self, quotation: &Range<usize>) -> bool {
+        let Prose { text, paragraphs, .. } = self.prose;
+        let place = paragraphs.partition_point(|paragraph| paragraph.bytes.start <= quotation.start) - 1;
+        let is_set_off =
+            paragraphs[..place].last().is_some_and(|lead| paragraphs[place].indent > lead.indent);
+        let words = &text[quotation.clone()];
+        words.starts_with(MARKS)
+            || words.starts_with(SINGLE_MARKS)
+            || paragraphs[place].is_marked
+            || (is_set_off && words.starts_with(|it: char| it.is_alphabetic() || it == '['))
     }
 
     /// The last of the citations that are parallel to this one.
@@ -230,9 +248,6 @@ impl<'a> Outline<'a> {
     pub fn source_of(&self, quotation: &Range<usize>) -> Option<Source> {
         let Self { prose: Prose { text, .. }, mentions, own, owners, .. } = self;
         let is_long = text[quotation.clone()].split([' ', '\n']).nth(LEAST_SURE_WORDS - 1).is_some();
-        // A block that no citation follows may be the writer's own list.
-        let has_marks = !text[quotation.clone()].starts_with(char::is_alphanumeric)
-            && !text[quotation.clone()].starts_with(['(', '[']);
         let split = own.partition_point(|&place| mentions[place].bytes.start < quotation.start);
         let mut around = std::iter::successors(own[..split].last().copied(), |&place| owners[place]).take(16);
         if let Some(owner) = around.clone().find(|&place| quotation.start < mentions[place].tail_end) {
@@ -241,8 +256,10 @@ impl<'a> Outline<'a> {
         let earlier = around
             .find(|&place| owners[place].is_none())
             .filter(|&place| self.sentences_in(mentions[place].tail_end..quotation.start).is_empty());
-        let earlier =
-            earlier.map(|it| Source { mention: self.first_parallel(it), is_sure: is_long && has_marks });
+        let earlier = earlier.map(|it| Source {
+            mention: self.first_parallel(it),
+            is_sure: is_long && self.is_surely_quoted(quotation),
+        });
 
         let Some(&next) = own.get(split) else { return earlier };
         let (lead, signal) = signal_before(text, mentions[next].bytes.start);

@@ -20,8 +20,9 @@ pub struct Joint {
     pub alters_ending: bool,
     /// The letters in a bracket that begins the word after, as in `[T]he`.
     pub beginning: Option<Vec<u8>>,
-    /// Its brackets have a word such as `not`.
-    pub negates: bool,
+    /// How many words its brackets have, and how many of those are such as `not`.
+    pub words: usize,
+    pub negations: usize,
     /// A citation may have been left out here.
     pub may_omit_citation: bool,
 }
@@ -74,12 +75,15 @@ impl Runs {
         let begins_word = after.trim_start_matches(['\'', '’', '\u{ad}', '-']).starts_with(is_word_part);
         let joint = self.joint();
         joint.alters_ending |= ends_word;
-        joint.negates |= letters.words(0..letters.len()).any(is_negation);
+        joint.negations += letters.words(0..letters.len()).filter(|word| is_negation(word)).count();
         joint.has_ellipsis |= ellipsis(inside.trim()).is_some() || inside.to_lowercase().contains("omitted");
         let is_whole = words > 1
             || !(ends_word || begins_word)
             || after.starts_with(['\'', '’', '-'])
             || before.ends_with('-');
+        if is_whole && !is_call {
+            joint.words += words.max(1);
+        }
         if is_whole {
             joint.replaced_words += words + FURTHER_REPLACED_WORDS;
         }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use memchr::memmem::Finder;
+use tidemark_text::citations_in;
 
 use super::{
     TooHard,
@@ -15,19 +16,21 @@ use super::{
 const OMITTED_WORDS: [usize; 5] = [30, 30, 80, 200, 1500];
 /// The most letters that brackets stand for at a word's end.
 const ENDING_LETTERS: usize = 8;
-/// Leaving out a `not` among so few words turns the sense round.
+/// Leaving out a `not` within so few words of the quoted ones turns their sense round.
 const FEW_WORDS: usize = 3;
 /// A `[not]` takes the place of a negation in its sentence, no further back than this many letters.
 const NEGATED_LETTERS: usize = 200;
 const CITATION_WORDS: usize = 120;
 const NEGATING_PREFIXES: &[&[u8]] = &[b"un", b"in", b"im", b"il", b"ir", b"non", b"dis"];
+/// A citation has these too, but does not begin with one.
+const SMALL_WORDS: &[&str] = &["and", "for", "in", "of", "the", "with"];
+const SHORT_FORMS: &[&str] = &["ante", "ibid", "id", "infra", "post", "supra"];
 /// The words that citations have in lower case.
 const CITING_WORDS: &[&str] = &[
     "accord",
     "aff'd",
     "al",
     "also",
-    "and",
     "ante",
     "at",
     "but",
@@ -45,17 +48,14 @@ const CITING_WORDS: &[&str] = &[
     "ed",
     "et",
     "ex",
-    "for",
     "g",
     "generally",
     "ibid",
     "id",
-    "in",
     "infra",
     "n",
     "nn",
     "note",
-    "of",
     "p",
     "parte",
     "post",
@@ -66,9 +66,7 @@ const CITING_WORDS: &[&str] = &[
     "see",
     "seq",
     "supra",
-    "the",
     "v",
-    "with",
 ];
 
 /// What may still be compared, in letters. Real quotations take a few times their opinion's length.
@@ -81,6 +79,11 @@ impl Budget {
     }
 }
 
+/// Of telling whether it keeps the sense at one place, in letters.
+fn cost_of(joint: &Joint) -> usize {
+    16 * joint.words + if joint.negations > 0 { 8 * NEGATED_LETTERS } else { 0 }
+}
+
 pub struct Search<'a> {
     pub text: &'a str,
     pub letters: &'a Letters,
@@ -88,26 +91,32 @@ pub struct Search<'a> {
 
 /// Whether the text between two words of a quotation is nothing but citations.
 fn is_citation(text: &str) -> bool {
-    let mut depth = 0_u32;
-    let outside = text.chars().filter(|&sign| {
-        depth += u32::from(sign == '(');
-        let is_outside = depth == 0;
-        depth = depth.saturating_sub(u32::from(sign == ')'));
-        is_outside
-    });
-    let outside = String::from_iter(outside);
-    let words = outside.split_whitespace().map(|word| word.trim_matches(|it: char| !it.is_alphanumeric()));
-    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
     let is_one_of = |word: &str, list: &[&str]| list.iter().any(|it| it.eq_ignore_ascii_case(word));
-    let is_end =
-        |word: &&str| word.starts_with(char::is_numeric) || is_one_of(word, &["id", "ibid", "supra"]);
+    let is_end = |word: &&str| word.starts_with(char::is_numeric) || is_one_of(word, SHORT_FORMS);
+    // A parenthesis after a citation goes with it. Any other has words of the sentence, as `(but not after 1990)` does.
+    let (mut words, mut depth, mut passed_over) = (Vec::new(), 0_usize, None);
+    for token in text.split_whitespace() {
+        if token.starts_with('(') && words.last().is_some_and(is_end) {
+            passed_over.get_or_insert(depth);
+        }
+        let word = token.trim_matches(|it: char| !it.is_alphanumeric());
+        words.extend((passed_over.is_none() && !word.is_empty()).then_some(word));
+        depth = (depth + token.matches('(').count()).saturating_sub(token.matches(')').count());
+        passed_over = passed_over.filter(|&outside| depth > outside);
+    }
     let is_parted = |signs: &str| signs.contains(['.', ',', ';', ':', '(', ')', '"', '”', '\'', '’']);
     depth == 0
         && text.split(char::is_alphanumeric).next().is_some_and(is_parted)
         && text.rsplit(char::is_alphanumeric).next().is_some_and(is_parted)
-        && words.last().map_or(text.contains(char::is_numeric), is_end)
-        && words.iter().all(|word| !word.starts_with(char::is_lowercase) || is_one_of(word, CITING_WORDS))
+        && words.first().is_some_and(|word| !SMALL_WORDS.contains(word))
+        && words.last().is_some_and(is_end)
+        && words.iter().all(|word| {
+            !word.starts_with(char::is_lowercase)
+                || is_one_of(word, CITING_WORDS)
+                || SMALL_WORDS.contains(word)
+        })
         && !words.iter().any(|word| is_negation(word.to_lowercase().as_bytes()) && *word != "No")
+        && (words.iter().any(|word| is_one_of(word, SHORT_FORMS)) || !citations_in(text).is_empty())
 }
 
 impl Search<'_> {
@@ -136,7 +145,7 @@ impl Search<'_> {
         let most = if joint.alters_ending { ENDING_LETTERS } else { 0 };
         let end = (at..=(at + most).min(self.letters.len())).find(|&at| self.letters.is_edge(at))?;
         let word = &self.letters.bytes[self.letters.edge_before(at.saturating_sub(1))..end];
-        (end == at || joint.negates || !is_negation(word)).then_some(end)
+        (end == at || joint.negations > 0 || !is_negation(word)).then_some(end)
     }
 
     /// The same for the word in which a run begins.
@@ -162,21 +171,80 @@ impl Search<'_> {
         (earliest..=at.min(self.letters.len() - 1)).rfind(begins_sentence).unwrap_or(earliest)
     }
 
-    /// Whether the joint keeps the sense of the letters that it stands for, as far as a word such as `not` shows.
-    fn keeps_sense(&self, joint: &Joint, omitted: Range<usize>) -> bool {
-        let has_negation = |within| self.letters.words(within).any(is_negation);
-        match joint.negates {
-            true => has_negation(self.sentence_start(omitted.start)..omitted.end),
-            false => self.letters.words(omitted.clone()).nth(FEW_WORDS).is_some() || !has_negation(omitted),
+    /// The text between the letter before `from` and the one at `to`. Two letters may be one character's.
+    fn between(&self, from: usize, to: usize) -> &str {
+        let [before, after] = [from - 1, to].map(|at| self.letters.source(self.text, &(at..at + 1)));
+        self.text.get(before.end..after.start).unwrap_or_default()
+    }
+
+    /// So does the text's end.
+    fn begins_clause(&self, at: usize) -> bool {
+        if at == 0 || at == self.letters.len() {
+            return true;
+        }
+        self.between(at, at).contains(['.', ',', ';', ':', '?', '(', ')', '—', '\u{97}'])
+    }
+
+    /// Up to this many words of the clause that goes on at the edge `at`.
+    fn clause_after(&self, at: usize, words: usize) -> Range<usize> {
+        let mut edges = self.letters.edges_from(at).take(words + 1);
+        let stop = edges.find(|&edge| self.begins_clause(edge));
+        at..stop.or(self.letters.edges_from(at).nth(words)).unwrap_or(self.letters.len())
+    }
+
+    /// The same for the clause that leads up to it.
+    fn clause_before(&self, at: usize, words: usize) -> Range<usize> {
+        let earlier = |&edge: &usize| (!self.begins_clause(edge)).then(|| self.letters.edge_before(edge - 1));
+        std::iter::successors(Some(at), earlier).take(words + 1).last().unwrap_or(at)..at
+    }
+
+    /// The `not` of `not only` denies nothing.
+    fn negations(&self, within: Range<usize>) -> usize {
+        let words = Vec::from_iter(self.letters.words(within));
+        let denies =
+            |&at: &usize| is_negation(words[at]) && words.get(at + 1).is_none_or(|next| *next != b"only");
+        (0..words.len()).filter(denies).count()
+    }
+
+    /// Whether the joint keeps the sense of the `hidden` letters that it stands for, as far as a word such as `not` shows.
+    /// The quotation begins at `start`.
+    fn keeps_sense(&self, joint: &Joint, hidden: Range<usize>, start: usize) -> bool {
+        if joint.negations == 0 && joint.has_ellipsis {
+            // What an ellipsis leaves out further from the quoted words is not theirs.
+            let near =
+                [self.clause_after(hidden.start, FEW_WORDS), self.clause_before(hidden.end, FEW_WORDS)];
+            let is_short = self.letters.words(hidden.clone()).nth(FEW_WORDS + joint.words).is_none();
+            return if is_short {
+                self.negations(hidden) == 0
+            } else {
+                near.into_iter().all(|it| self.negations(it) == 0)
+            };
+        }
+        match (joint.negations, self.negations(hidden.clone())) {
+            (0, had) => had == 0,
+            (1, 1..) => true,
+            // It may take the place of one that stands before the quotation, which has none of its own up to here.
+            (1, 0) => {
+                let quoted = self.sentence_start(hidden.start).max(start).min(hidden.start)..hidden.start;
+                let before = self.sentence_start(hidden.start).min(start)..start;
+                self.negations(before) > 0 && self.negations(quoted) == 0
+            }
+            (given, had) => given == had,
         }
     }
 
-    /// Whether a run that ends at `end` and one that begins at `start` can be joined so.
-    fn joins(&self, joint: &Joint, end: usize, start: usize, most_words: usize) -> bool {
-        if joint.may_omit_citation && end == start && !joint.negates {
+    /// How many words a joint at either end of a quotation stands for.
+    fn reach_at_an_end(joint: &Joint) -> usize {
+        if joint.words > 0 || joint.has_ellipsis { joint.words + FEW_WORDS } else { 0 }
+    }
+
+    /// Whether the letters `so_far` and a run that begins at `start` can be joined so.
+    fn joins(&self, joint: &Joint, so_far: &Range<usize>, start: usize, most_words: usize) -> bool {
+        let end = so_far.end;
+        if joint.may_omit_citation && end == start && joint.negations == 0 {
             return self.letters.gaps[start] != super::letters::Gap::None;
         }
-        let is_one_word = joint.alters_ending && joint.beginning.is_some() && !joint.negates;
+        let is_one_word = joint.alters_ending && joint.beginning.is_some() && joint.negations == 0;
         if is_one_word && start - end <= ENDING_LETTERS && !(end..=start).any(|at| self.letters.is_edge(at)) {
             return true;
         }
@@ -187,10 +255,9 @@ impl Search<'_> {
             return false;
         }
         if self.letters.words(from..to).nth(most_words).is_none() {
-            return self.keeps_sense(joint, from..to);
+            return self.keeps_sense(joint, from..to, so_far.start);
         }
-        let [before, after] = [from - 1, to].map(|at| self.letters.source(self.text, &(at..at + 1)));
-        joint.may_omit_citation && is_citation(&self.text[before.end..after.start])
+        joint.may_omit_citation && joint.negations == 0 && is_citation(self.between(from, to))
     }
 
     /// The letters of each match, in the order of their ends.
@@ -202,8 +269,14 @@ impl Search<'_> {
         let Some(first) = runs.first() else { return Ok(Vec::new()) };
         let mut found = Vec::new();
         for at in self.places((first, &Finder::new(&first.bytes)), 0..self.letters.len(), budget)? {
-            budget.spend(if joints[0].negates { 4 * NEGATED_LETTERS } else { 0 })?;
-            let start = self.word_start(at, &joints[0]).filter(|&it| self.keeps_sense(&joints[0], it..it));
+            budget.spend(cost_of(&joints[0]))?;
+            let start = self.word_start(at, &joints[0]).filter(|&start| {
+                self.keeps_sense(
+                    &joints[0],
+                    self.clause_before(start, Self::reach_at_an_end(&joints[0])),
+                    start,
+                )
+            });
             found.extend(start.map(|start| start..at + first.len()));
         }
         let words = |run: &Letters| run.words(0..run.len()).take(OMITTED_WORDS.len() - 1).count();
@@ -221,8 +294,8 @@ impl Search<'_> {
                     so_far.end..(last + run.len()).min(self.letters.len()),
                     budget,
                 )? {
-                    budget.spend(at - so_far.end + if joint.negates { 4 * NEGATED_LETTERS } else { 0 })?;
-                    if self.joins(joint, so_far.end, at, most_words) {
+                    budget.spend(at - so_far.end + cost_of(joint))?;
+                    if self.joins(joint, &so_far, at, most_words) {
                         longer.push(so_far.start..at + run.len());
                     }
                 }
@@ -233,8 +306,10 @@ impl Search<'_> {
             found = longer;
         }
         let last = &joints[runs.len()];
+        budget.spend(found.len().saturating_mul(cost_of(last)))?;
         let whole = found.into_iter().filter_map(|it| Some(it.start..self.word_end(it.end, last)?));
-        Ok(whole.filter(|it| self.keeps_sense(last, it.end..it.end)).collect())
+        let hidden = |end| self.clause_after(end, Self::reach_at_an_end(last));
+        Ok(whole.filter(|it| self.keeps_sense(last, hidden(it.end), it.start)).collect())
     }
 
     /// The letters that have most of the quotation's pairs of words in about their places, if they have half.
