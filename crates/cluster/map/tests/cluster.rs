@@ -213,15 +213,20 @@ async fn losing_any_log_node_marks_only_that_node_down() {
 
 #[tokio::test(start_paused = true)]
 async fn the_first_map_after_a_power_cut_shows_the_nodes_as_they_are_now() {
-    let mut cluster = Cluster::running().await;
-    cluster.nodes.keys().for_each(|name| cluster.bed.crash(name));
-    cluster.bed.disk("shard1:1").restore(&DiskImage::new());
-    cluster.start_all(&["gateway:1", "shard1:1"]).await;
-    cluster.start_all(&LOGS).await;
+    // An emptied shard is not let in while no other can vouch for the restarted voters.
+    for (is_emptied, state) in [(false, NodeState::CatchingUp), (true, NodeState::Down)] {
+        let mut cluster = Cluster::running().await;
+        cluster.nodes.keys().for_each(|name| cluster.bed.crash(name));
+        if is_emptied {
+            cluster.bed.disk("shard1:1").restore(&DiskImage::new());
+        }
+        cluster.start_all(&["gateway:1", "shard1:1"]).await;
+        cluster.start_all(&LOGS).await;
 
-    let map = cluster.joined("gateway:1").await.unwrap();
-    let shards: Vec<_> = map.replicas(0).map(|member| member.state).collect();
-    assert_eq!(shards, [NodeState::CatchingUp, NodeState::Down]);
+        let map = cluster.joined("gateway:1").await.unwrap();
+        let shards: Vec<_> = map.replicas(0).map(|member| member.state).collect();
+        assert_eq!(shards, [state, NodeState::Down]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -145,10 +145,11 @@ impl Admission {
         waiting.map(|(node, caller)| (node.clone(), caller.role)).collect()
     }
 
-    /// Each with its role and its start.
-    fn awaiting_fence(&self) -> Vec<(Address, Role, u64)> {
-        let waiting =
-            self.callers.iter().filter(|(_, it)| it.waits_for == Some(Wait::Fence) && it.is_calling());
+    /// Each with its role and its start. `has_era` picks the shards that have moved with their disks, or all the others.
+    fn awaiting_fence(&self, has_era: bool) -> Vec<(Address, Role, u64)> {
+        let waiting = (self.callers.iter()).filter(|(_, it)| {
+            it.waits_for == Some(Wait::Fence) && it.is_calling() && it.era.is_some() == has_era
+        });
         waiting.map(|(node, caller)| (node.clone(), caller.role, caller.start)).collect()
     }
 
@@ -221,13 +222,14 @@ impl Keeper {
     pub(super) async fn let_in_newcomers(&self) -> Infallible {
         loop {
             sleep(NEWCOMERS_PAUSE).await;
-            let waiting = self.admission.lock().awaiting_fence();
+            let have_moved = !self.admission.lock().awaiting_fence(true).is_empty();
+            let waiting = self.admission.lock().awaiting_fence(have_moved);
             let Some(map_version) = self.read(|it| it.version).ok().filter(|_| !waiting.is_empty()) else {
                 continue;
             };
             let shards = waiting.iter().filter(|(_, role, _)| *role == Role::Shard).map(|it| it.0.clone());
             let question = LetIn { era: self.group.era(), map_version, shards: shards.collect() };
-            if self.passes_fence(&question).await {
+            if self.passes_fence(&question, have_moved).await {
                 let mut admission = self.admission.lock();
                 for (node, _, start) in waiting {
                     admission.callers.remove(&node);
@@ -237,7 +239,7 @@ impl Keeper {
         }
     }
 
-    async fn passes_fence(&self, question: &LetIn) -> bool {
+    async fn passes_fence(&self, question: &LetIn, have_moved: bool) -> bool {
         let (voters, deadline) =
             (self.group.status().borrow().voters.clone(), Instant::now() + FENCE_PATIENCE);
         let agrees = async |voter: &Address| {
@@ -248,8 +250,9 @@ impl Keeper {
             while !join_all(voters.iter().map(agrees)).await.into_iter().all(|agrees| agrees) {
                 sleep(HEARTBEAT_INTERVAL).await;
             }
-            // They have saved the newcomers, but their word counts only if a shard has vouched for them.
-            self.group.pass_fence(deadline).await.is_ok()
+            // They have saved the newcomers, but their word counts only if a shard has vouched for them. One that has
+            // moved is such a shard itself, since its disk still follows this era.
+            have_moved || self.group.pass_fence(deadline).await.is_ok()
         };
         let either = async {
             tokio::select! {

@@ -247,6 +247,17 @@ async fn a_follower_needs_no_shard_after_the_log_nodes_have_restarted() {
     for name in ["log-1", "log-2", "log-3"] {
         cluster.node(name).start().unwrap();
     }
+    // The restarted voters confirm nothing until a shard has vouched for them. It is gone again before the seal.
+    let is_vouched = async {
+        loop {
+            cluster.start_stopped().await;
+            cluster.node("shard-1").kill().await;
+            if cluster.try_write("keyword", json!({"ops": []})).await.is_ok() {
+                break;
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, is_vouched).await.unwrap();
     let seal = json!({"ops": deletes([0], 1)});
     eventually("the seal is saved", async || cluster.try_write("keyword", seal.clone()).await.ok()).await;
     let follow = tokio::time::timeout(PATIENCE, place.run("backup follow --once", Some(&cluster)));

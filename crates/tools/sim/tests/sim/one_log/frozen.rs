@@ -273,6 +273,20 @@ async fn writes_need_every_voter_or_any_one_shard() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn restarted_voters_confirm_writes_once_a_shard_has_vouched_for_them() {
+    let (cluster, client) = loaded(shape(3, 0)).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+    shards.iter().chain(&logs).for_each(|node| cluster.kill(node));
+    logs.iter().for_each(|log| cluster.boot(log));
+    sleep(seconds(10)).await;
+    assert_eq!(delete(&client, 0).await.unwrap_err().code(), Some(ErrorCode::Unavailable));
+    cluster.boot(&shards[0]);
+    sleep(seconds(5)).await;
+    cluster.kill(&shards[0]);
+    delete(&client, 0).await.unwrap();
+}
+
 /// The mean time of a delete, and how often the shards were asked for the fence, in 100 deletes.
 async fn cost_of_writes(cluster: &Cluster, client: &Client) -> (Duration, u64) {
     let asked = || {
