@@ -126,7 +126,7 @@ impl Cluster {
     async fn joined(&self, name: &str) -> Result<Arc<ClusterMap>, JoinError> {
         Ok(timeout(seconds(20), self.client(name).map())
             .await
-            .expect("the node joins or is refused")?
+            .unwrap_or_else(|_| panic!("{name} neither joins nor is refused"))?
             .borrow()
             .clone())
     }
