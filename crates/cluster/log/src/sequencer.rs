@@ -41,7 +41,7 @@ use tokio::{
 
 use self::state::{Outcome, Tick, Ticked, format1};
 pub use self::{
-    driver::Driver,
+    driver::{Driver, SHORTEST_GAP},
     state::{ORDER_LIFETIME_COMMITS, State, one_reply},
 };
 use crate::{placement, store::BatchStore};

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
-use tidemark_core::{CommitStamp, Index};
+use tidemark_core::{Commit, CommitStamp, Index};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_wire::log::{Findings, Rejection};
@@ -24,6 +24,11 @@ use crate::{
 /// The least time between two submissions that are not full. Each costs three syncs on log nodes, and a
 /// commit is rarely nearer than this anyway.
 const PACE: Duration = Duration::from_millis(10);
+/// The same for small batches of puts, while an earlier submission awaits its commit. Then several writers are sending, and
+/// commits are 40 ms apart. A lone writer, who waits for each answer, is not slowed. See `journal/a-cheaper-write.md`.
+const STREAM_PACE: Duration = Duration::from_millis(25);
+/// A larger batch is worth its own syncs.
+const SMALL_BYTES: usize = FULL_BYTES / 8;
 /// Larger submissions save nothing more, and make shards fetch in larger steps.
 const FULL_BYTES: usize = 2 << 20;
 /// The same for their texts once unpacked, which is what a shard must hold. Some texts pack ten thousand to one.
@@ -155,15 +160,17 @@ async fn coalesce(
     mut receiver: mpsc::UnboundedReceiver<Entry>,
 ) {
     let submitting = Arc::new(Semaphore::new(MAX_SUBMITTING));
-    let mut next_submission = Instant::now();
+    let mut last_submission = None::<Instant>;
     let mut left_over = None;
     loop {
         let first = match left_over.take() {
             Some(entry) => entry,
             None => {
                 let Some(entry) = receiver.recv().await else { return };
-                if entry.room.num_permits() < FULL_BYTES && Instant::now() < next_submission {
-                    sleep_until(next_submission).await;
+                let pace = pace(&entry, submitting.available_permits() < MAX_SUBMITTING);
+                if let Some(due) = last_submission.map(|last| last + pace).filter(|&due| Instant::now() < due)
+                {
+                    sleep_until(due).await;
                 }
                 entry
             }
@@ -172,22 +179,18 @@ async fn coalesce(
         let mut bytes = first.room.num_permits();
         let mut text_bytes = first.submission.text_bytes;
         let mut entries = vec![first];
+        let has_time = |last| log.is_further_than(index, last, SUBMIT_TIMEOUT);
         while let Ok(entry) = receiver.try_recv() {
             bytes += entry.room.num_permits();
             text_bytes += entry.submission.text_bytes;
-            let (next, first) = (&entry.submission, &entries[0].submission);
-            if bytes > FULL_BYTES
-                || text_bytes > FULL_TEXT_BYTES
-                || next.screened != first.screened
-                || goes_alone(next)
-                || goes_alone(first)
-            {
+            let may_join = may_join([&entries[0].submission, &entry.submission], has_time);
+            if bytes > FULL_BYTES || text_bytes > FULL_TEXT_BYTES || !may_join {
                 left_over = Some(entry);
                 break;
             }
             entries.push(entry);
         }
-        next_submission = Instant::now() + PACE;
+        last_submission = Some(Instant::now());
         let (log, metrics) = (log.clone(), metrics.clone());
         env.spawn(async move {
             submit(&log, &metrics, index, entries).await;
@@ -196,10 +199,25 @@ async fn coalesce(
     }
 }
 
-/// A batch with a last commit would fail its neighbours by being late. One that
-/// keeps being turned away may have a neighbour to blame each time.
-fn goes_alone(submission: &Submission) -> bool {
-    submission.times_turned_away >= JOINED_ATTEMPTS || submission.last_commit.is_some()
+/// How long after the last submission the one that `first` begins may go.
+fn pace(first: &Entry, is_any_unanswered: bool) -> Duration {
+    let is_new_puts = !first.submission.puts.is_empty() && first.submission.times_turned_away == 0;
+    match first.room.num_permits() {
+        FULL_BYTES.. => Duration::ZERO,
+        ..SMALL_BYTES if is_new_puts && is_any_unanswered => STREAM_PACE,
+        _ => PACE,
+    }
+}
+
+/// Whether neither batch could fail the other. A submission has the earliest of its batches' last commits, so each must
+/// leave it all its time, and a jump of the numbers must end both or neither. A batch that keeps being turned away may have
+/// a neighbour to blame each time.
+fn may_join(both: [&Submission; 2], has_time: impl Fn(Commit) -> bool) -> bool {
+    let [one, other] = both.map(|it| (it.screened, it.last_commit.map(|last| last.known_step)));
+    let is_harmless = |it: &Submission| {
+        it.times_turned_away < JOINED_ATTEMPTS && it.last_commit.is_none_or(|last| has_time(last.commit))
+    };
+    one == other && both.into_iter().all(is_harmless)
 }
 
 fn join<'a>(
@@ -215,7 +233,7 @@ fn join<'a>(
         all.leads.extend(part.leads);
         all.checks.extend(part.checks);
         all.screened = part.screened;
-        all.last_commit = all.last_commit.or(part.last_commit);
+        all.last_commit = all.last_commit.into_iter().chain(part.last_commit).min_by_key(|last| last.commit);
         all
     })
 }
@@ -250,5 +268,36 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
             let outcome = outcome.map_err(Unsaved::from);
             entries.into_iter().for_each(|entry| drop(entry.answer.send(outcome.clone())));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::LastCommit;
+
+    use super::*;
+
+    fn landing_by(commit: u64, known_step: u64) -> Submission {
+        let last = LastCommit { commit: Commit(commit), known_step: Commit(known_step) };
+        Submission { last_commit: Some(last), ..Submission::default() }
+    }
+
+    #[test]
+    fn batches_with_last_commits_are_joined_only_if_neither_can_make_the_other_late() {
+        let joins = |one, other| {
+            let has_time = |last: Commit| last.0 > 500;
+            [may_join([&one, &other], has_time), may_join([&other, &one], has_time)]
+        };
+        assert_eq!(joins(landing_by(900, 0), landing_by(1000, 0)), [true; 2]);
+        assert_eq!(joins(Submission::default(), Submission::default()), [true; 2]);
+        for other in [landing_by(100, 0), landing_by(900, 7), Submission::default()] {
+            assert_eq!(joins(landing_by(900, 0), other), [false; 2]);
+        }
+    }
+
+    #[test]
+    fn no_joined_batch_may_land_after_its_own_last_commit() {
+        let mut parts = [1000, 900, 950].map(|commit| landing_by(commit, 0));
+        assert_eq!(join(parts.iter_mut(), std::mem::take).last_commit, landing_by(900, 0).last_commit);
     }
 }

@@ -15,7 +15,10 @@ use tidemark_wire::{
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{LogClient, LogError, peers::RETRY_PAUSE, refusal};
-use crate::{ForLeader, placement, sequencer::ORDER_LIFETIME_COMMITS};
+use crate::{
+    ForLeader, placement,
+    sequencer::{ORDER_LIFETIME_COMMITS, SHORTEST_GAP},
+};
 
 /// Several commits' time. After it, other voters are asked whether the leader has changed.
 const LEADER_PATIENCE: Duration = Duration::from_millis(200);
@@ -133,6 +136,13 @@ impl LogClient {
         };
         let expires = Commit(commit.0 + ORDER_LIFETIME_COMMITS);
         Ok(last.map_or(expires, |last| last.commit.min(expires)))
+    }
+
+    /// Whether the index is known to need longer than `time` to pass `commit`, unless its numbers jump.
+    pub fn is_further_than(&self, index: Index, commit: Commit, time: Duration) -> bool {
+        self.indexes[index].leader.recent.lock().is_some_and(|(recent, at)| {
+            commit.0 > recent.0 + (at.elapsed() + time).div_duration_f64(SHORTEST_GAP) as u64
+        })
     }
 
     /// The index's last [step](tidemark_core::Steps), as of every order that this client has had saved.

@@ -37,7 +37,7 @@ use super::{
 use crate::LogClient;
 
 /// Each commit costs every shard a call and some indexing, so commits are never closer than this.
-pub(super) const SHORTEST_GAP: Duration = Duration::from_millis(20);
+pub const SHORTEST_GAP: Duration = Duration::from_millis(20);
 
 /// The gap while several writers send batches. A commit costs a dozen calls and three syncs whatever it holds, and
 /// shards apply a stream several commits at a time anyway. A lone writer, who waits for each commit, is not slowed.

@@ -5,8 +5,7 @@
 //!
 //! None of this is replicated. For the commits that a leader does not remember, the gateway asks the shards.
 
-use std::collections::HashMap;
-
+use foldhash::{HashMap, HashMapExt};
 use tidemark_core::{Commit, DocKey, PutStamp, PutVersion};
 use tidemark_wire::log::{Findings, PutCheck, PutMark, Write};
 
@@ -122,7 +121,8 @@ impl Winners {
 
     /// Which of a tick's orders may land. Of two with puts of one revision only the first does, unless the second is a copy.
     pub fn admit(&self, orders: &[&[PutCheck]], lifted: Lifted) -> Vec<bool> {
-        let mut admitted = HashMap::new();
+        let puts = orders.iter().flat_map(|checks| *checks).map(|check| check.puts.len());
+        let mut admitted = HashMap::with_capacity(puts.sum());
         let admit = |(place, checks): (usize, &&[PutCheck])| {
             let revision = |put: &PutMark| (put.key, put.version.revision);
             let is_clear = checks.iter().all(|check| {
