@@ -306,8 +306,10 @@ impl Store {
     /// Makes the index's applied commits durable, and returns the last of them.
     pub fn checkpoint(&self, index: Index) -> Result<Commit, StoreError> {
         self.ensure_sound()?;
+        let headroom = self.headroom()?;
         let merge_bytes = |free_bytes| {
-            let of_index = |index| with_index!(self, index, |store| store.freeing_merge_bytes(free_bytes));
+            let of_index =
+                |index| with_index!(self, index, |store| store.freeing_merge_bytes(free_bytes, headroom));
             Index::ALL.into_iter().map(of_index).max().unwrap_or(0)
         };
         with_index!(self, index, |store| store.checkpoint(&merge_bytes))

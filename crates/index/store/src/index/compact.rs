@@ -71,7 +71,8 @@ impl<F: IndexFormat> IndexStore<F> {
         let files = 0..snapshot.count_through(checkpointed);
         let weights = self.weigh(&snapshot, files, &snapshot.retention.keeping(checkpointed));
         let growth = Self::file_growth(headroom.store_bytes);
-        policy::backlog(&weights, growth, self.cap_bytes(headroom), self.config.max_garbage_percent)
+        let max_garbage_percent = headroom.usual_garbage_percent(F::INDEX, &self.config);
+        policy::backlog(&weights, growth, self.cap_bytes(headroom), max_garbage_percent)
     }
 
     fn file_growth(store_bytes: u64) -> u64 {
@@ -113,7 +114,7 @@ impl<F: IndexFormat> IndexStore<F> {
 
     /// The most that a merge will write to rid one file of dead rows, once those have expired and no hold sees them.
     /// Only merges that need no further checkpoint and no more room count, since a checkpoint may wait for them.
-    pub fn freeing_merge_bytes(&self, free_bytes: u64) -> u64 {
+    pub fn freeing_merge_bytes(&self, free_bytes: u64, headroom: Headroom) -> u64 {
         let (checkpointed, snapshot) = (self.checkpointed(), self.snapshot.load_full());
         let files = &snapshot.segments[..snapshot.count_through(checkpointed)];
         let mut weights = self.weigh(&snapshot, 0..files.len(), &snapshot.retention.keeping(checkpointed));
@@ -122,7 +123,8 @@ impl<F: IndexFormat> IndexStore<F> {
             let bytes = weight.kept_bytes + weight.garbage_bytes;
             (weight.kept_bytes, weight.garbage_bytes) = (bytes.saturating_sub(dead_bytes), dead_bytes);
         }
-        let due = policy::wasteful(&weights, free_bytes / 8 * 7, self.config.max_garbage_percent);
+        let max_garbage_percent = headroom.usual_garbage_percent(F::INDEX, &self.config);
+        let due = policy::wasteful(&weights, free_bytes / 8 * 7, max_garbage_percent);
         due.map(|(_, weight)| 1 + weight.kept_bytes).max().unwrap_or(0)
     }
 
@@ -156,7 +158,7 @@ impl<F: IndexFormat> IndexStore<F> {
             state.taken_through.map_or(0, |last| segments.partition_point(|it| it.span().last <= last));
         let weights = &weights[first..];
         let large_merge_bytes = self.config.large_merge_bytes;
-        let max_garbage_percent = headroom.max_garbage_percent(&self.config);
+        let max_garbage_percent = headroom.max_garbage_percent(F::INDEX, &self.config);
         let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes;
         let cap_bytes = self.cap_bytes(headroom);
         let growth = Self::file_growth(headroom.store_bytes);

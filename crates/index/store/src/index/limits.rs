@@ -3,6 +3,7 @@
 //! A merge's output lies beside its inputs until it ends, on the disk and in the cache. So the less room there is, the
 //! smaller the files. See `journal/staying-level.md`.
 
+use tidemark_core::Index;
 use tidemark_env::Space;
 
 use crate::StoreConfig;
@@ -23,13 +24,16 @@ pub struct Headroom {
 }
 
 impl Headroom {
+    fn spare_bytes(&self) -> u64 {
+        self.space.free_bytes.min(self.cache_bytes.saturating_sub(self.store_bytes))
+    }
+
     /// The size that files should not grow past. Lack of room halves it at most, since each file costs every search.
     pub fn cap_bytes(&self, config: &StoreConfig) -> u64 {
         let ample = config
             .file_cap_bytes(self.store_bytes)
             .min(StoreConfig::rewritable_bytes(self.space.total_bytes));
-        let spare = self.space.free_bytes.min(self.cache_bytes.saturating_sub(self.store_bytes));
-        (spare / MERGED_ONE_IN).max(ample / 2).max(config.min_file_cap_bytes).min(ample)
+        (self.spare_bytes() / MERGED_ONE_IN).max(ample / 2).max(config.min_file_cap_bytes).min(ample)
     }
 
     /// The same for token files. Their rows are only looked up, so their number costs searches nothing.
@@ -37,12 +41,24 @@ impl Headroom {
         self.cap_bytes(config).min(config.token_file_cap_bytes.max(self.store_bytes / 80))
     }
 
+    /// How much garbage an index may keep while the disk is not tight. Token rows are only looked up, so theirs costs
+    /// only room. Twice as much takes a third off their merging, and adds a thirtieth to the store.
+    ///
+    /// The limit comes back down as what is spare falls from a quarter of the store to a sixth. A sudden drop would leave
+    /// the merges far behind.
+    pub fn usual_garbage_percent(&self, index: Index, config: &StoreConfig) -> u64 {
+        let (store_bytes, least) = (self.store_bytes, config.max_garbage_percent);
+        let spare_bytes = self.spare_bytes().min(self.space.free_bytes.saturating_sub(self.sealing_bytes));
+        let ample_bytes = spare_bytes.saturating_sub(store_bytes / 6).min(store_bytes / 12);
+        least + if index == Index::Token { least * ample_bytes / (store_bytes / 12).max(1) } else { 0 }
+    }
+
     /// The limit is halved shortly before a shard would refuse puts, which it does with an eighth of its store or a
     /// tenth of its disk free, whichever is less, or with a quarter of that beyond the room to seal. That frees a twentieth of the store, for twice the merging.
-    pub fn max_garbage_percent(&self, config: &StoreConfig) -> u64 {
+    pub fn max_garbage_percent(&self, index: Index, config: &StoreConfig) -> u64 {
         let margin = (self.store_bytes / 6).min(self.space.total_bytes / 8);
         let is_tight = self.space.free_bytes < margin.max(self.sealing_bytes + margin / 2);
-        config.max_garbage_percent.div_ceil(if is_tight { 2 } else { 1 })
+        self.usual_garbage_percent(index, config).div_ceil(if is_tight { 2 } else { 1 })
     }
 }
 
@@ -80,12 +96,23 @@ mod tests {
 
     #[test]
     fn less_garbage_is_kept_on_a_tight_disk() {
-        let percent = |free_mb| headroom(free_mb, 0).max_garbage_percent(&config());
+        let percent = |free_mb| headroom(free_mb, 0).max_garbage_percent(Index::Token, &config());
         assert_eq!([3500, 3000].map(percent), [10, 5]);
         let of_short_filings = |free_mb| Headroom { sealing_bytes: 2740 * MB, ..headroom(free_mb, 0) };
         assert_eq!(
-            [4500, 4300].map(|free_mb| of_short_filings(free_mb).max_garbage_percent(&config())),
+            [4500, 4300]
+                .map(|free_mb| of_short_filings(free_mb).max_garbage_percent(Index::Token, &config())),
             [10, 5]
         );
+    }
+
+    #[test]
+    fn token_files_keep_more_garbage_only_while_both_the_disk_and_the_cache_have_room() {
+        let percents = |free_mb, cache_mb| {
+            Index::ALL.map(|index| headroom(free_mb, cache_mb).max_garbage_percent(index, &config()))
+        };
+        assert_eq!(percents(50_000, 26_000), [10, 10, 20]);
+        assert_eq!(percents(50_000, 24_200), [10, 10, 15]);
+        assert_eq!([percents(50_000, 23_000), percents(3400, 60_000)], [[10; 3]; 2]);
     }
 }
