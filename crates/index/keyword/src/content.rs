@@ -1,11 +1,13 @@
-//! A filing as it travels from the gateway: a version, the length of its fields, the fields, and its text as
-//! one zstd frame.
+//! A filing as it travels from the gateway: a version, the length of its fields, the fields, and its packed text.
 //!
+//! English is packed as the [codes of its words](coded). Any text that those don't suit is one zstd frame.
 //! A short text's frame uses a fixed dictionary, and says so in its header. That brings its entropy tables along,
 //! and making those was most of the cost of packing or unpacking it.
 //!
-//! The gateway compresses, which is the dearest step, once for all replicas. They store the frame as it is
-//! and merges copy it. Splitting into words is left to them: it costs less than sending the words too.
+//! The gateway packs a text once for all replicas. They store it as it is, and merges copy it.
+
+pub(crate) mod code_book;
+mod coded;
 
 use std::{cell::RefCell, ops::RangeInclusive};
 
@@ -13,6 +15,7 @@ use bytes::Bytes;
 use tidemark_core::{Digest, Formats, limits::MAX_TEXT_BYTES};
 use tidemark_segment::Damaged;
 
+pub(crate) use self::coded::Coded;
 use zstd::{
     bulk::Compressor,
     zstd_safe::{DCtx, DDict},
@@ -20,13 +23,15 @@ use zstd::{
 
 /// In these versions, the number also precedes the frame, and is stored with it. No zstd frame begins with any of them.
 const LABELLED: RangeInclusive<u8> = 2..=6;
-const MALFORMED: Damaged = Damaged::Malformed("keyword content");
+pub(crate) const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 /// Part of the stored format, so it may never change. benchmarks/text_dictionary.py says what it was made from.
 const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
 /// A longer text pays for tables of its own, which suit any language.
 const SHORT_TEXT_BYTES: usize = 4 << 10;
 /// A text also goes without the dictionary if over one byte in this many is rare. Opinions have about one in a hundred.
 const RARE_ONE_IN: usize = 12;
+/// A longer text may repeat itself enough for zstd to beat the codes by far, so both are tried.
+const SURELY_CODED_BYTES: usize = 2 << 10;
 
 thread_local! {
     /// Without the dictionary, and with it.
@@ -71,13 +76,28 @@ impl Unpacker {
 
 /// Makes the content of a put. `fields_json` is kept as it is.
 pub fn encode(text: &str, fields_json: &str) -> Bytes {
-    let frame = COMPRESSORS
-        .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
-    let frame = frame.expect("any text compresses");
-    assemble(&frame, fields_json.as_bytes())
+    assemble(&pack(text), fields_json.as_bytes())
 }
 
-/// The content of a put whose text is compressed already.
+/// Codes spare each replica splitting the text twice, so they may be a little larger than the frame.
+fn pack(text: &str) -> Vec<u8> {
+    match coded::pack(text) {
+        // zstd leaves a little under half of a short English text.
+        Some(codes) if text.len() <= SURELY_CODED_BYTES && 2 * codes.len() <= text.len() => codes,
+        codes => {
+            let frame = compress(text);
+            codes.filter(|codes| codes.len() <= frame.len() + frame.len() / 12).unwrap_or(frame)
+        }
+    }
+}
+
+fn compress(text: &str) -> Vec<u8> {
+    let frame = COMPRESSORS
+        .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
+    frame.expect("any text compresses")
+}
+
+/// The content of a put whose text is packed already.
 pub(crate) fn assemble(frame: &[u8], fields_json: &[u8]) -> Bytes {
     let fields_length = (fields_json.len() as u32).to_le_bytes();
     [&[Formats::in_force().text][..], &fields_length, fields_json, frame].concat().into()
@@ -141,6 +161,9 @@ pub fn text_bytes(content: &[u8]) -> usize {
 }
 
 pub(crate) fn unpacked_bytes(stored: &[u8]) -> Result<usize, Damaged> {
+    if let Some(coded) = Coded::open(frame_of(stored)) {
+        return Ok(coded.text_bytes);
+    }
     let size = zstd::zstd_safe::get_frame_content_size(frame_of(stored)).ok().flatten();
     size.filter(|&size| size <= MAX_TEXT_BYTES as u64).map(|size| size as usize).ok_or(MALFORMED)
 }
@@ -152,8 +175,14 @@ pub(crate) fn prefetch(stored: &[u8]) {
 
 /// A text, from the bytes that are stored for it.
 pub fn decompress(stored: &[u8]) -> Result<String, Damaged> {
+    if let Some(coded) = Coded::open(frame_of(stored)) {
+        return coded.text().ok_or(MALFORMED);
+    }
     let frame = frame_of(stored);
     let size = unpacked_bytes(frame)?;
     let text = UNPACKER.with_borrow_mut(|unpacker| unpacker.unpack(frame, size));
     text.and_then(|text| String::from_utf8(text).ok()).ok_or(MALFORMED)
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,46 +1,35 @@
 //! Splits a text on trial, before the log has it.
 //!
-//! Every replica splits each saved text, and again after each restart. So a text that made the splitter panic would stop its
-//! partition for good.
+//! Every replica splits each saved text that has no codes, and again after each restart. So a text that made the splitter
+//! panic would stop its partition for good.
 
 use std::{cell::Cell, panic};
 
-use tidemark_text::Words;
+use bytes::Bytes;
 
-use crate::wide::wide;
+use crate::content::encode;
 
 thread_local!(static IS_ON_TRIAL: Cell<bool> = const { Cell::new(false) });
 
-/// Whether the newest rules get to the end of a text.
-pub fn can_split(text: &str) -> bool {
-    survives(|| {
-        let mut words = Words::new(text);
-        wide(
-            #[inline(always)]
-            || loop {
-                words.read_ordinary(drop);
-                if words.next_with_marks().is_none() {
-                    break;
-                }
-            },
-        );
-    })
+/// As [`encode`], which splits the whole text. Nothing if the rules in force don't get to its end.
+pub fn encode_on_trial(text: &str, fields_json: &str) -> Option<Bytes> {
+    on_trial(|| encode(text, fields_json))
 }
 
-/// Whether a panic of this thread would be caught by [`can_split`], and so need not stop the process.
+/// Whether a panic of this thread would be caught by [`encode_on_trial`], and so need not stop the process.
 pub fn is_splitting_on_trial() -> bool {
     IS_ON_TRIAL.get()
 }
 
-fn survives(split: impl FnOnce() + panic::UnwindSafe) -> bool {
+fn on_trial<T>(split: impl FnOnce() -> T + panic::UnwindSafe) -> Option<T> {
     IS_ON_TRIAL.set(true);
     let outcome = panic::catch_unwind(split);
     IS_ON_TRIAL.set(false);
-    outcome.is_ok()
+    outcome.ok()
 }
 
 #[test]
 fn a_panic_ends_only_its_own_trial() {
-    assert!(!survives(|| assert!(!is_splitting_on_trial())));
-    assert!(!is_splitting_on_trial() && can_split("Roe v. Wade, 410 U.S. 113, § 2"));
+    assert!(on_trial(|| assert!(!is_splitting_on_trial())).is_none());
+    assert!(!is_splitting_on_trial() && encode_on_trial("Roe v. Wade, 410 U.S. 113, § 2", "{}").is_some());
 }

@@ -2,7 +2,7 @@
 
 use tidemark_text::{Word, Words};
 
-use crate::head::{first_bytes, head_of};
+use crate::head::{first_bytes, head_of, length_of};
 
 /// A word of up to 12 bytes stands for itself. A longer one is 88 bits of its hash and a byte that UTF-8 never
 /// has; among 100 million such words, the odds that any two share a key are 2e-11. The default is no word's.
@@ -51,6 +51,12 @@ impl WordKey {
         } else {
             Self::of(word.text.as_bytes())
         }
+    }
+
+    /// The key of a word that its head has whole.
+    #[inline]
+    pub fn of_head(head: u128) -> Self {
+        Self::of_padded(&head.to_le_bytes(), length_of(head))
     }
 
     /// The key of a word from [`Words::read_ordinary`].

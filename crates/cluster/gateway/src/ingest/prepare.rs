@@ -157,9 +157,8 @@ impl Target {
 
     /// Encodes a batch that has passed [`Target::check`].
     pub fn encode(&self, request: WriteRequest) -> Result<Submission, ApiError> {
-        check_texts(&request.ops, tidemark_keyword::can_split)?;
+        let contents = self.contents(&request.ops)?;
         let (puts, deletes): (Vec<_>, Vec<_>) = request.ops.into_iter().partition(|op| op.op == OpKind::Put);
-        let contents = self.contents(&puts).map_err(invalid_vector)?;
         let text_bytes = match self.index {
             Index::Keyword => contents.iter().map(|content| tidemark_keyword::text_bytes(content)).sum(),
             Index::Dense | Index::Token => 0,
@@ -186,37 +185,36 @@ impl Target {
         })
     }
 
-    fn contents(&self, puts: &[Op]) -> Result<Vec<Bytes>, InvalidVector> {
+    /// Those of the puts among `ops`.
+    fn contents(&self, ops: &[Op]) -> Result<Vec<Bytes>, ApiError> {
         match self.index {
-            Index::Keyword => {
-                let encode = |op: &Op| {
-                    let fields = op.fields.as_ref().map_or("{}", |fields| fields.json());
-                    tidemark_keyword::encode(op.text.as_deref().unwrap_or_default(), fields)
-                };
-                Ok(puts.iter().map(encode).collect())
-            }
-            Index::Dense if puts.is_empty() => Ok(Vec::new()),
+            Index::Keyword => encode_texts(ops, tidemark_keyword::encode_on_trial),
             Index::Dense => {
-                let rows: Vec<_> =
-                    puts.iter().flat_map(|op| &op.vector).map(|vector| &vector.0[..]).collect();
+                let rows: Vec<_> = ops.iter().flat_map(|op| &op.vector).map(|vector| &vector.0[..]).collect();
+                if rows.is_empty() {
+                    return Ok(Vec::new());
+                }
                 tidemark_vector::encode_dense(&rows.concat(), self.dense_dims, &self.codebooks)
+                    .map_err(invalid_vector)
             }
-            Index::Token => (puts.iter().flat_map(|op| &op.tokens))
+            Index::Token => (ops.iter().flat_map(|op| &op.tokens))
                 .map(|tokens| {
                     tidemark_vector::encode_tokens_in(self.token_bits, &tokens.values, self.token_dims)
+                        .map_err(invalid_vector)
                 })
                 .collect(),
         }
     }
 }
 
-fn check_texts(ops: &[Op], can_split: impl Fn(&str) -> bool) -> Result<(), ApiError> {
-    let Some(place) = ops.iter().position(|op| op.text.as_deref().is_some_and(|text| !can_split(text)))
-    else {
-        return Ok(());
-    };
+fn encode_texts(ops: &[Op], encode: impl Fn(&str, &str) -> Option<Bytes>) -> Result<Vec<Bytes>, ApiError> {
     let cause = "a bug keeps this `text` from being split into words; report that, with the gateway's log";
-    Err(ApiError::invalid(cause).in_op(place, &ops[place].id))
+    let of_put = |(place, op): (usize, &Op)| {
+        let fields = op.fields.as_ref().map_or("{}", |fields| fields.json());
+        encode(op.text.as_deref().unwrap_or_default(), fields)
+            .ok_or_else(|| ApiError::invalid(cause).in_op(place, &op.id))
+    };
+    ops.iter().enumerate().filter(|(_, op)| op.op == OpKind::Put).map(of_put).collect()
 }
 
 fn invalid_vector(error: InvalidVector) -> ApiError {

@@ -1,12 +1,12 @@
 //! The write path: steps of 2,000 puts and 2,000 deaths in four commits, as a busy partition gets them. Every
 //! 7 segments of a size are merged into one, and the last is rewritten without a quarter of its rows.
 
-use std::time::Duration;
+use std::{hint::black_box, time::Duration};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::Commit;
-use tidemark_keyword::{Change, KeywordSegment, Tally, encode};
+use tidemark_keyword::{KeywordSegment, Tally, encode, text_of};
 use tidemark_segment::Format;
 use tidemark_workload::{Corpus, Version};
 
@@ -26,7 +26,8 @@ pub fn run(corpus: &Corpus) {
     let tally = Tally::rebuild(Commit::ZERO, &[&old], |_| FixedBitSet::from_iter(0..old.rows() as usize));
     let mut dying: Vec<u32> = (0..old.rows()).collect();
     let random = &mut StdRng::seed_from_u64(1);
-    let [mut encoding, mut building, mut births, mut deaths, mut counting] = [Duration::ZERO; 5];
+    let [mut encoding, mut unpacking, mut building, mut births, mut deaths, mut counting] =
+        [Duration::ZERO; 6];
     let mut merging = [Duration::ZERO; TIERS];
     let mut tiers: [Vec<KeywordSegment>; TIERS + 1] = Default::default();
     let (mut text_bytes, mut content_bytes) = (0, 0);
@@ -36,11 +37,12 @@ pub fn run(corpus: &Corpus) {
             versions.map(|version| (corpus.text(version), corpus.fields(version).json())).collect();
         let contents =
             timed(&mut encoding, || Vec::from_iter(puts.iter().map(|(text, fields)| encode(text, fields))));
+        timed(&mut unpacking, || contents.iter().for_each(|content| drop(black_box(text_of(content)))));
         text_bytes += puts.iter().map(|(text, fields)| text.len() + fields.len()).sum::<usize>();
         content_bytes += contents.iter().map(|content| content.len()).sum::<usize>();
         let segment = timed(&mut building, || build(&contents));
         let commit_of = |row| row as usize % COMMITS as usize;
-        let changes = timed(&mut births, || Change::of_births(&segment, COMMITS as usize, commit_of));
+        let changes = timed(&mut births, || tally.births(&segment, COMMITS as usize, commit_of));
         for (commit, mut change) in (step * COMMITS + 1..).zip(changes) {
             let mut victim = || dying.swap_remove(random.random_range(0..dying.len()));
             let died = Vec::from_iter((0..PUTS / COMMITS).map(|_| (&old, victim())));
@@ -65,7 +67,12 @@ pub fn run(corpus: &Corpus) {
     let each = |time: Duration| time.as_secs_f64() * 1e6 / (steps * PUTS) as f64;
     let puts = (steps * PUTS) as usize;
     println!("a put: {} B of text and fields, {} B encoded", text_bytes / puts, content_bytes / puts);
-    println!("encode {:.1} µs, build {:.1} µs", each(encoding), each(building));
+    println!(
+        "encode {:.1} µs, unpack {:.1} µs, build {:.1} µs",
+        each(encoding),
+        each(unpacking),
+        each(building)
+    );
     let [births, deaths, counting] = [births, deaths, counting].map(each);
     println!("statistics: a birth {births:.1} µs, a death {deaths:.1} µs, counting both {counting:.1} µs");
     for (tier, time) in (1..).zip(merging) {

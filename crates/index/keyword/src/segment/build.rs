@@ -13,7 +13,10 @@ use super::{
     vocabulary::Vocabulary,
 };
 use crate::{
-    content,
+    content::{
+        self, Coded,
+        code_book::{BOOK, CODES, LITERAL},
+    },
     encoding::prefetch,
     postings::{NewList, NewShort, SHORT_POSTINGS},
     wide::wide,
@@ -42,6 +45,18 @@ struct Texts {
     mark_numbers: Vec<u32>,
     /// Those of the filing being read.
     keys: Vec<WordKey>,
+    coded: CodedWords,
+}
+
+#[derive(Default)]
+struct CodedWords {
+    /// The number of each code's word. It is 0, which is a mark's, until the code is first met.
+    numbers: Vec<u32>,
+    /// Those of the filing being read, and the positions of its literals and new codes.
+    codes: Vec<u16>,
+    unnumbered: Vec<u32>,
+    new_numbers: Vec<u32>,
+    folded: Vec<u8>,
 }
 
 impl Texts {
@@ -50,7 +65,14 @@ impl Texts {
             (Vocabulary::with_room_for((content_bytes / 6).min(EXPECTED_WORDS)), Vec::new());
         vocabulary.number(&Mark::ALL.map(|mark| WordKey::of(mark_word(mark))), &mut mark_numbers);
         let numbers = Vec::with_capacity(content_bytes / 3);
-        Self { vocabulary, numbers, marks: Vec::new(), mark_numbers, keys: Vec::new() }
+        Self {
+            vocabulary,
+            numbers,
+            marks: Vec::new(),
+            mark_numbers,
+            keys: Vec::new(),
+            coded: CodedWords::default(),
+        }
     }
 
     /// Returns the number of words in `text`.
@@ -76,6 +98,45 @@ impl Texts {
         );
         self.vocabulary.number(&self.keys, &mut self.numbers);
         self.keys.len() as u32
+    }
+
+    /// As [`Self::read`]. Only literals, and codes that no earlier filing had, go through the vocabulary.
+    #[inline(never)]
+    fn read_coded(&mut self, text: &Coded<'_>) -> Option<u32> {
+        let Self { vocabulary, keys, marks, mark_numbers, .. } = self;
+        let CodedWords { numbers: by_code, codes, unnumbered, new_numbers, folded } = &mut self.coded;
+        by_code.resize(CODES, 0);
+        text.read_codes(codes);
+        let (start, mut count) = (self.numbers.len(), 0);
+        self.numbers.extend(codes.iter().map(|&code| by_code[usize::from(code) % CODES]));
+        let numbers = &mut self.numbers[start..];
+        unnumbered.resize(codes.len(), 0);
+        for (position, &number) in (0..).zip(&*numbers) {
+            unnumbered[count] = position;
+            count += usize::from(number == 0);
+        }
+        let (book, mut literals) = (&*BOOK, text.literals());
+        keys.clear();
+        for &position in &unnumbered[..count] {
+            let key = match codes[position as usize] {
+                LITERAL => vocabulary.key_of_text(literals.next_word(folded)?),
+                code => vocabulary.key_of_head(book.word(code)?),
+            };
+            keys.push(vocabulary.expect(key));
+        }
+        let mut are_sound = true;
+        text.read_marks(|mark, position| match mark_numbers.get(mark) {
+            Some(&number) if (position as usize) < codes.len() => marks.push((number, position)),
+            _ => are_sound = false,
+        })?;
+        new_numbers.clear();
+        vocabulary.number(keys, new_numbers);
+        for (&position, &number) in unnumbered.iter().zip(&*new_numbers) {
+            (numbers[position as usize], by_code[usize::from(codes[position as usize]) % CODES]) =
+                (number, number);
+        }
+        by_code[usize::from(LITERAL)] = 0;
+        are_sound.then_some(codes.len() as u32)
     }
 
     /// Every occurrence, by word in the given order and then by row and position; and where each word's occurrences end.
@@ -124,7 +185,10 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
         contents.get(place as usize + 1).inspect(|next| content::prefetch(next));
         let (fields, frame) = content::split(content).map_err(invalid)?;
         let (first_word, first_mark) = (texts.numbers.len(), texts.marks.len());
-        let length = texts.read(&content::decompress(frame).map_err(invalid)?);
+        let length = match Coded::of_rules_in_force(frame) {
+            Some(coded) => texts.read_coded(&coded).ok_or_else(|| invalid(content::MALFORMED))?,
+            None => texts.read(&content::decompress(frame).map_err(invalid)?),
+        };
         let (words, marks) = (first_word..texts.numbers.len(), first_mark..texts.marks.len());
         filings.push(Filing { place, fields, frame, length, words, marks });
     }

@@ -53,6 +53,21 @@ impl Vocabulary {
         }
     }
 
+    /// As [`Self::key`].
+    pub fn key_of_text(&mut self, word: &str) -> WordKey {
+        if word.len() <= WordKey::EXACT_BYTES { WordKey::of(word.as_bytes()) } else { self.long_key(word) }
+    }
+
+    /// As [`Self::key`], for an ASCII word that its head has whole.
+    #[inline(always)]
+    pub fn key_of_head(&mut self, head: u128) -> WordKey {
+        if length_of(head) <= WordKey::EXACT_BYTES {
+            WordKey::from_bits(head)
+        } else {
+            self.long_key(str::from_utf8(&head.to_le_bytes()[..length_of(head)]).expect("it is ASCII"))
+        }
+    }
+
     /// Starts loading a key's slot, while further words are read.
     #[inline(always)]
     pub fn expect(&self, key: WordKey) -> WordKey {

@@ -1,15 +1,23 @@
 //! Works out what commits do to the statistics. This is most of the tally's work, and needs no lock and no order.
 
+use std::sync::Arc;
+
 use tidemark_segment::undecodable;
 use tidemark_text::Words;
 
 use super::{
     Totals,
-    stems::{StemChange, StemCounter},
+    coded_sums::CodedSums,
+    stems::{StemChange, StemCounter, Stems},
 };
-use crate::{KeywordSegment, content, wide::wide, word_key::WordKey};
+use crate::{
+    KeywordSegment,
+    content::{self, Coded},
+    wide::wide,
+    word_key::WordKey,
+};
 
-/// Slots in which dying rows' words are summed: few enough to stay in the processor's cache.
+/// Slots in which rows' words are summed: few enough to stay in the processor's cache.
 const SUM_SLOTS: usize = 4096;
 
 /// What one commit does to the statistics.
@@ -52,43 +60,83 @@ impl Change {
         changes
     }
 
+    /// The same from the rows' texts, which is quicker if those are coded.
+    pub(super) fn of_coded_births(
+        segment: &KeywordSegment,
+        commits: usize,
+        commit_of: impl Fn(u32) -> usize,
+        stems: Option<&Arc<Stems>>,
+    ) -> Vec<Self> {
+        let mut rows = vec![Vec::new(); commits];
+        (0..segment.rows()).for_each(|row| rows[commit_of(row)].push((segment, row)));
+        let of_commit = |rows: Vec<_>| {
+            let stems = stems.map(|stems| StemChange { stems: stems.clone(), gains: Vec::new() });
+            let mut change = Self { stems, ..Self::default() };
+            change.gained = change.count(&rows, 1);
+            change
+        };
+        rows.into_iter().map(of_commit).collect()
+    }
+
     /// Adds rows that the commit ends. Their text is read again, which spares the index a list of words for each.
     pub fn add_deaths(&mut self, rows: &[(&KeywordSegment, u32)]) {
+        let Totals { documents, length } = self.count(rows, -1);
+        self.lost.documents += documents;
+        self.lost.length += length;
+    }
+
+    /// Counts each row as so many `documents` of each of its words and stems.
+    fn count(&mut self, rows: &[(&KeywordSegment, u32)], documents: i32) -> Totals {
         let lengths: Vec<u32> = rows.iter().map(|&(segment, row)| segment.length(row)).collect();
-        lengths.iter().for_each(|&length| self.lost.add(length));
-        let Some(&longest) = lengths.iter().max() else { return };
-        let words = lengths.iter().map(|&length| length as usize).sum::<usize>();
-        let mut sums = Sums::new((8 * words).min(SUM_SLOTS).max(2 * longest as usize + 1), &mut self.words);
-        let mut heads = Vec::new();
+        let mut totals = Totals::default();
+        lengths.iter().for_each(|&length| totals.add(length));
+        let Some(&longest) = lengths.iter().max() else { return totals };
+        let slots = (8 * totals.length as usize).min(SUM_SLOTS).max(2 * longest as usize + 1);
+        let (mut sums, mut coded_sums) = (Sums::new(slots, documents, &mut self.words), CodedSums::default());
         let mut stems = self.stems.as_ref().map(|change| StemCounter::new(&change.stems));
         let mut copies = Vec::new();
         let packed = KeywordSegment::packed_texts(rows, &mut copies);
-        let mut keys = Vec::new();
+        let (mut keys, mut heads) = (Vec::new(), Vec::new());
         for (place, &length) in lengths.iter().enumerate() {
             packed.get(place + 2).inspect(|next| content::prefetch(next));
-            let text = content::decompress(packed[place]).unwrap_or_else(|_| undecodable("text"));
-            read_words(Words::new(&text), &mut keys, &mut heads);
+            keys.clear();
+            heads.clear();
+            if let Some(coded) = Coded::of_rules_in_force(packed[place]) {
+                let words = coded_sums.add_row(&coded, &mut keys, &mut heads);
+                stems.iter_mut().for_each(|stems| stems.add_coded(words));
+            } else {
+                let text = content::decompress(packed[place]).unwrap_or_else(|_| undecodable("text"));
+                read_words(Words::new(&text), &mut keys, &mut heads);
+            }
             // Only a damaged text, whose result is thrown away, can be longer.
             keys.truncate(length as usize);
-            sums.subtract_row(&keys);
+            sums.add_row(&keys);
             if let Some(stems) = &mut stems {
                 heads.iter().for_each(|&head| stems.add_word(head));
-                stems.end_row(-1);
+                stems.end_row(documents);
             }
         }
         sums.finish();
+        self.words.extend(coded_sums.into_rows().map(|(key, rows)| (key, documents * rows)));
         self.stems
             .iter_mut()
             .zip(&mut stems)
             .for_each(|(change, stems)| change.gains.push(stems.take_gains()));
+        totals
     }
 }
 
-/// Leaves each word's key and [head](tidemark_text::Word::head) in the two lists.
+/// Whether [`Change::of_coded_births`] suits a segment. Splitting a text again costs several times what its postings do.
+pub(super) fn is_mostly_coded(segment: &KeywordSegment) -> bool {
+    let (rows, mut copies) = (Vec::from_iter((0..segment.rows()).map(|row| (segment, row))), Vec::new());
+    let texts = (0..).zip(KeywordSegment::packed_texts(&rows, &mut copies));
+    let uncoded = texts.filter(|(_, text)| Coded::of_rules_in_force(text).is_none());
+    8 * uncoded.map(|(row, _)| u64::from(segment.length(row))).sum::<u64>() < segment.lengths.total()
+}
+
+/// Adds each word's key and [head](tidemark_text::Word::head) to the two lists.
 #[inline(never)]
 fn read_words(mut words: Words<'_>, keys: &mut Vec<WordKey>, heads: &mut Vec<u128>) {
-    keys.clear();
-    heads.clear();
     wide(
         #[inline(always)]
         || loop {
@@ -122,16 +170,18 @@ struct Sums<'a> {
     /// A power of two, and more than any row has words.
     slots: Vec<Sum>,
     row: u32,
+    /// What each row counts as.
+    documents: i32,
     out: &'a mut Vec<(WordKey, i32)>,
 }
 
 impl<'a> Sums<'a> {
-    fn new(slots: usize, out: &'a mut Vec<(WordKey, i32)>) -> Self {
-        Self { slots: vec![Sum::default(); slots.next_power_of_two()], row: 0, out }
+    fn new(slots: usize, documents: i32, out: &'a mut Vec<(WordKey, i32)>) -> Self {
+        Self { slots: vec![Sum::default(); slots.next_power_of_two()], row: 0, documents, out }
     }
 
     #[inline(never)]
-    fn subtract_row(&mut self, keys: &[WordKey]) {
+    fn add_row(&mut self, keys: &[WordKey]) {
         self.row += 1;
         let (row, mask, start) = (self.row, self.slots.len() - 1, self.out.len());
         self.out.resize(start + keys.len(), Default::default());
@@ -145,7 +195,7 @@ impl<'a> Sums<'a> {
             let is_same = old.is(key);
             out[count] = (old, change);
             count += usize::from(!is_same & (change != 0));
-            let change = change * i32::from(is_same) - i32::from(last_row != row);
+            let change = change * i32::from(is_same) + self.documents * i32::from(last_row != row);
             slots[place] = Sum { key, change, last_row: row };
         }
         self.out.truncate(start + count);

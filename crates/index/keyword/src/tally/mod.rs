@@ -6,6 +6,7 @@
 //! taken does not depend on how many commits are readable or for how long.
 
 mod changes;
+mod coded_sums;
 mod counts;
 mod recent;
 mod recount;
@@ -111,8 +112,11 @@ impl Tally {
         commits: usize,
         commit_of: impl Fn(u32) -> usize,
     ) -> Vec<Change> {
-        let mut changes = Change::of_births(segment, commits, &commit_of);
         let stems = self.roots.read().stems();
+        if changes::is_mostly_coded(segment) {
+            return Change::of_coded_births(segment, commits, commit_of, stems.as_ref());
+        }
+        let mut changes = Change::of_births(segment, commits, &commit_of);
         let of_stems =
             stems.iter().flat_map(|stems| StemChange::of_births(stems, segment, commits, &commit_of));
         changes.iter_mut().zip(of_stems).for_each(|(change, own)| change.stems = Some(own));

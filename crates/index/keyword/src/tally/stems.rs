@@ -9,6 +9,7 @@ use foldhash::HashMap;
 
 use crate::{
     KeywordSegment,
+    content::code_book::BOOK,
     head::{first_bytes, head_of, length_of},
 };
 
@@ -29,6 +30,8 @@ pub(super) struct Stems {
     /// By id.
     spellings: Vec<u128>,
     parents: Vec<StemId>,
+    /// The longest stem of each word in the book of codes.
+    of_book: Vec<StemId>,
     /// A root with this many documents would have been chosen.
     pub certain_documents: u64,
 }
@@ -73,6 +76,7 @@ impl Stems {
             slots: vec![0; (2 * chosen.len() + 2).next_power_of_two()].into(),
             parents: spellings.iter().map(parent).collect(),
             spellings: Vec::new(),
+            of_book: Vec::new(),
             certain_documents: 2 * left_out + 1,
         };
         // The commonest get the first slots that they try.
@@ -80,7 +84,15 @@ impl Stems {
             let slot = stems.slot(spelling);
             stems.slots[slot] = (id(spelling) as u128) << ID_SHIFT | spelling;
         }
-        Self { spellings, ..stems }
+        let longest = |number| {
+            let word = BOOK.words.get(number as u16);
+            (0..=length_of(word))
+                .rev()
+                .find_map(|length| stems.find(&word.to_le_bytes()[..length]))
+                .unwrap_or(0)
+        };
+        let of_book = (0..BOOK.words.len()).map(longest).collect();
+        Self { spellings, of_book, ..stems }
     }
 
     /// One more than the last id.
@@ -246,6 +258,12 @@ impl StemCounter {
         let slot = self.stems.home(head);
         tidemark_segment::prefetch(&self.stems.slots[slot]);
         self.words.push((head, slot));
+    }
+
+    /// Takes words' numbers in the book of codes.
+    #[inline(always)]
+    pub fn add_coded(&mut self, words: &[u16]) {
+        self.waiting.extend(words.iter().map(|&word| self.stems.of_book[usize::from(word)]));
     }
 
     /// Counts a row of the words added since the last, as so many documents.

@@ -98,7 +98,7 @@ fn a_segment_without_rows_matches_nothing() {
 fn content_that_is_cut_short_or_newer_is_refused() {
     let content = encode("The claim is barred.", "{}");
     assert_eq!(fields_of(&content), Ok("{}"));
-    let next = content[0] + 1;
+    let next = tidemark_core::Formats::READABLE.text + 1;
     let newer: Bytes = [&[next], &content[1..]].concat().into();
     assert_eq!(fields_of(&newer), Err(Damaged::Newer(next.into())));
     for bad in (0..content.len()).map(|length| content.slice(..length)).chain([newer]) {

@@ -57,7 +57,7 @@ fn a_bad_op_is_named_with_its_cause() {
 #[test]
 fn a_text_that_breaks_the_splitter_is_refused_by_name() {
     let request = parse_write(second_op(json!({"text": "odd"})).as_bytes()).unwrap();
-    let error = check_texts(&request.ops, |text| text != "odd").unwrap_err();
+    let error = encode_texts(&request.ops, |text, _| (text != "odd").then(Bytes::new)).unwrap_err();
     assert!(
         error.code == ErrorCode::InvalidRequest && error.message.starts_with("ops[1] (id \"b\")"),
         "{error}"
