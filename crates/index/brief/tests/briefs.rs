@@ -76,6 +76,8 @@ fn an_id_after_another_authority_is_no_case() {
         "Tr. of Oral Arg. 101",
         "R. at 45",
         "ECF No. 12",
+        "Restatement (Second) of Torts 402A",
+        "Varghese, supra, at 12",
         "Compl. ¶ 7",
         "Brief for Petitioner 101",
         "80 Harv. L. Rev. 1, 20 (1966)",
@@ -88,6 +90,7 @@ fn an_id_after_another_authority_is_no_case() {
         assert_eq!(outline(&draft).len(), 1, "{other}");
         assert_eq!(read(&draft).unchecked.last().unwrap().1, Unchecked::Quotation, "{other}");
     }
+    assert_eq!(read("See Varghese, supra, at 12.").unchecked, [(4..26, Unchecked::Citation)]);
     assert_eq!(outline(&format!("{CITE}. So § 1983 applies. Id. at 101.")).len(), 2);
     assert_eq!(read("See Doe v. Roe, No. 12-345 (D. Mass. 2013).").unchecked, [(4..14, Unchecked::Citation)]);
 }
@@ -104,6 +107,8 @@ fn a_quotation_goes_with_the_citation_that_claims_it() {
         (format!("See {a} (holding “Quote”); {b}."), 0),
         (format!("“Quote,” {a}, but not {b}."), 0),
         (format!("{a}. It said:\n\n    Quote.\n\n{b}."), 1),
+        (format!("{a}. “Quote.” In Re Ruffalo, 2 U.S. 2."), 1),
+        (format!("{a}. “Quote.” Two Guys from Harrison-Allentown, Inc. v. McGinley, 2 U.S. 2."), 1),
         (format!("{a}. It said 'Quote.' {b}."), 1),
         (format!("As {a} says:\n\n    Quote.\n\nIt is not so in {b}."), 0),
         (format!("{a}. “Quote.” Planned Parenthood of Se. Pa. v. Casey, 2 U.S. 2."), 1),
@@ -226,6 +231,20 @@ fn no_bracket_or_ellipsis_hides_or_adds_a_negation() {
     ] {
         assert_eq!(is_found_in(text, words), expected, "{words}");
     }
+}
+
+#[test]
+fn words_from_elsewhere_do_not_mend_a_hidden_negation() {
+    let text = "It would not prevent a strike. It would be a new rule, and we see why some wish to prevent a strike.";
+    assert!(!is_found_in(text, "It would . . . prevent a strike"));
+    assert!(is_found_in(text, "It would be a new rule . . . to prevent a strike"));
+}
+
+#[test]
+fn a_minus_belongs_to_its_number() {
+    assert!(!is_found_in("The balance was 500 dollars.", "balance was -500 dollars"));
+    assert!(!is_found_in("The balance was -500 dollars.", "500 dollars"));
+    assert!(is_found_in("The balance was -500 dollars.", "was −500 dollars"));
 }
 
 #[test]
@@ -439,6 +458,7 @@ const PIECES: &[&str] = &[
     "[not]",
     "[a b]",
     "ß",
+    "−",
     "the",
     "$",
     "%",

@@ -160,6 +160,7 @@ fn of_word(text: &str, at: usize, word: &str) -> Option<Mention> {
         "Id." | "id." | "Ibid." | "ibid." | "Ibid" | "ibid" | "Ib." | "ib." | "Idem" => Form::Id,
         "Id" | "id" if after_at(after).is_some() => Form::Id,
         "supra" | "supra." => return Some(Mention::new(at..at + "supra".len(), Form::Supra)),
+        "Restatement" if after.starts_with(" (") || after.starts_with(" of ") => Form::Other,
         _ if PAPERS.contains(&bare) && leads_to_a_number(after) => Form::Other,
         _ if is_author_and_page(&text[..at], word, after) => Form::Other,
         _ if bare.starts_with('¶') => Form::Other,

@@ -33,7 +33,7 @@ pub struct Draft {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Unchecked {
-    /// A case that is cited in no reporter.
+    /// A case that is cited in no reporter, or a `supra` that follows no case of its name.
     Citation,
     /// A quotation that is attributed to no case.
     Quotation,
@@ -267,7 +267,10 @@ impl Draft {
         }
         let mut read = reader.read;
 
-        let unreported = mentions.iter().filter(|mention| mention.form == Form::Unreported);
+        let unreported = mentions.iter().zip(&read).filter_map(|(mention, citation)| {
+            let is_lost = mention.form == Form::Supra && mention.name.is_some() && citation.is_none();
+            (is_lost || mention.form == Form::Unreported).then_some(mention)
+        });
         let mut unchecked =
             Vec::from_iter(unreported.map(|it| (prose.place(&it.bytes), Unchecked::Citation)));
         for marked in &outline.quotations {

@@ -13,8 +13,8 @@ const ABBREVIATION_BYTES: usize = 7;
 const VERSUS: &[&str] = &["v", "vs", "versus"];
 /// The words that a name may have in lower case.
 const SMALL_WORDS: &[&str] = &[
-    "&", "al", "and", "d/b/a", "de", "del", "der", "di", "du", "et", "etc", "ex", "for", "la", "of", "on",
-    "per", "rel", "the", "to", "ux", "van", "von", "y",
+    "&", "al", "and", "d/b/a", "de", "del", "der", "di", "du", "et", "etc", "ex", "for", "from", "la", "of",
+    "on", "per", "rel", "the", "to", "ux", "van", "von", "y",
 ];
 /// Between a `v.` and a citation, these are a party's too: `Bank of Alabama at Mobile`.
 const INNER_WORDS: &[&str] =
@@ -40,7 +40,6 @@ const LEADS: &[&str] = &[
     "even",
     "finally",
     "following",
-    "from",
     "here",
     "however",
     "in",
@@ -89,7 +88,7 @@ const SUBJECTS: &[&str] = &[
     "states",
 ];
 const OPENING_SIGNS: [char; 6] = ['(', '"', '“', '[', '`', '‘'];
-const MATTERS: [&str; 4] = ["In re ", "Ex parte ", "Ex Parte ", "Matter of "];
+const MATTERS: [&str; 5] = ["In re ", "In Re ", "Ex parte ", "Ex Parte ", "Matter of "];
 
 #[derive(Clone)]
 pub struct Name {

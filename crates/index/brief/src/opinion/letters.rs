@@ -86,6 +86,12 @@ impl Letters {
                 if first == b'%' || all.bytes.last() == Some(&b'$') {
                     gap = Gap::None;
                 }
+                let before_minus =
+                    text[..at].strip_suffix(['-', '−']).filter(|_| first.is_ascii_digit() || first == b'$');
+                if let Some(before) = before_minus.filter(|it| it.is_empty() || it.ends_with([' ', '(', '$']))
+                {
+                    all.push(b'-', std::mem::replace(&mut gap, Gap::None), before.len());
+                }
                 for &byte in folded.as_bytes() {
                     all.push(byte, std::mem::replace(&mut gap, Gap::None), at);
                 }

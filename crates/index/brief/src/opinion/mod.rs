@@ -86,7 +86,7 @@ impl<'a> Opinion<'a> {
 
     fn search<'s>(text: &'s str, letters: &'s [OnceCell<Letters>; 2], is_whole: bool) -> Search<'s> {
         let read = || Letters::of(text, &if is_whole { Vec::new() } else { interruptions(text) });
-        Search { text, letters: letters[usize::from(is_whole)].get_or_init(read) }
+        Search { text, letters: letters[usize::from(is_whole)].get_or_init(read), ignores_sense: false }
     }
 
     /// The bytes of each place that has it.
@@ -95,7 +95,15 @@ impl<'a> Opinion<'a> {
         for runs in [&pattern.written].into_iter().chain(&omitting) {
             for is_whole in [false, true] {
                 let search = Self::search(self.text, &self.letters, is_whole);
-                let found = search.all(runs, &mut self.budget)?;
+                let mut found = search.all(runs, &mut self.budget)?;
+                // The draft means the closest match. If that turns the sense round, words from elsewhere do not mend it.
+                if !found.is_empty() && runs.joints.iter().any(|joint| joint.has_ellipsis) {
+                    let any = Search { ignores_sense: true, ..search }.all(runs, &mut self.budget)?;
+                    let shortest = |all: &[Range<usize>]| all.iter().map(Range::len).min();
+                    if shortest(&any) < shortest(&found) {
+                        found.clear();
+                    }
+                }
                 let places = found.iter().take(MOST_PLACES).map(|it| search.letters.source(self.text, it));
                 // An ellipsis does not lead from one judge's words to another's.
                 let places = Vec::from_iter(places.filter(|bytes| !self.layout.spans_opinions(bytes)));

@@ -87,6 +87,8 @@ fn cost_of(joint: &Joint) -> usize {
 pub struct Search<'a> {
     pub text: &'a str,
     pub letters: &'a Letters,
+    /// It lets a joint hide or add a negation.
+    pub ignores_sense: bool,
 }
 
 /// Whether the text between two words of a quotation is nothing but citations.
@@ -209,6 +211,9 @@ impl Search<'_> {
     /// Whether the joint keeps the sense of the `hidden` letters that it stands for, as far as a word such as `not` shows.
     /// The quotation begins at `start`.
     fn keeps_sense(&self, joint: &Joint, hidden: Range<usize>, start: usize) -> bool {
+        if self.ignores_sense {
+            return true;
+        }
         if joint.negations == 0 && joint.has_ellipsis {
             // What an ellipsis leaves out further from the quoted words is not theirs.
             let near =
