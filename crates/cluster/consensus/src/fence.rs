@@ -14,7 +14,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tidemark_rpc::Rpc;
 use tidemark_wire::{Address, Call, fence::Follower};
@@ -97,6 +97,12 @@ impl Fence {
                 () = sleep(HEDGE) => {}
             }
         }
+    }
+
+    /// Asks every shard once, whatever they answer.
+    pub(crate) async fn tell_shards(&self, news: &impl Call) {
+        let (shards, deadline) = (self.shards().unwrap_or_default(), Instant::now() + PATIENCE);
+        join_all(shards.iter().map(|shard| self.rpc.call(shard, news, deadline))).await;
     }
 
     /// One that has left the map may have been left out of a recovery.

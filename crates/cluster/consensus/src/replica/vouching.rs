@@ -11,13 +11,15 @@ use tidemark_wire::{
     Address,
     fence::{Voters, VouchFor},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
 
 const PAUSE: Duration = Duration::from_millis(250);
 /// A question is put afresh after this long, since the voters may have changed again.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// The shard that vouched may be lost or emptied. So the leader tells every shard at once, and again this often.
+const TELLING_PAUSE: Duration = Duration::from_secs(30);
 
 impl Replica {
     pub(super) fn answers_for_fence(&self) -> bool {
@@ -49,7 +51,7 @@ impl Replica {
     }
 
     pub(super) async fn seek_vouching(self: Arc<Self>) {
-        let fence = &self.host.fence;
+        let (fence, mut next_telling) = (&self.host.fence, Instant::now());
         loop {
             let is_due = self.status.borrow().ready && !fence.is_open();
             match self.voters_in_era().filter(|voters| is_due && !self.is_vouched(voters)) {
@@ -57,6 +59,13 @@ impl Replica {
                     let (era, entry) = (voters.era, voters.entry);
                     if timeout(PATIENCE, fence.ask_shards(era, &VouchFor(voters))).await.is_ok() {
                         self.state.lock().vouched_by_shard = Some((era, entry));
+                        next_telling = Instant::now();
+                    }
+                }
+                None if is_due && self.status.borrow().leading.is_some() && Instant::now() >= next_telling => {
+                    next_telling = Instant::now() + TELLING_PAUSE;
+                    if let Some(voters) = self.voters_in_era() {
+                        fence.tell_shards(&VouchFor(voters)).await;
                     }
                 }
                 None => sleep(PAUSE).await,

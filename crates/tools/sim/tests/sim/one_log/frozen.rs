@@ -134,8 +134,16 @@ async fn a_recovery_on_a_former_voter_is_refused_until_the_later_ones_are_named(
     cluster.boot(&logs[0]);
     sleep(seconds(10)).await;
 
-    let refusal = force_without(&cluster, &logs[0], &[]).await.unwrap_err().to_string();
-    assert!(refusal.ends_with(&format!("--without {}", logs[1..].join(","))), "{refusal}");
+    // Any one shard knows of them.
+    let shards = cluster.with_role(Role::Shard);
+    for shard in &shards {
+        let others = Vec::from_iter(shards.iter().filter(|it| *it != shard).cloned());
+        others.iter().for_each(|other| cluster.kill(other));
+        let refusal = force_without(&cluster, &logs[0], &others).await.unwrap_err().to_string();
+        assert!(refusal.ends_with(&format!("--without {}", logs[1..].join(","))), "{refusal}");
+        others.iter().for_each(|other| cluster.boot(other));
+        sleep(seconds(5)).await;
+    }
     assert!(!leads(&cluster, &logs[0]).await);
     force_without(&cluster, &logs[0], &logs[1..]).await.unwrap();
 }
