@@ -60,7 +60,7 @@ impl FollowedEra {
     }
 
     pub(crate) fn was_forced_on(&self, voters: &BTreeSet<Address>) -> bool {
-        voters.is_subset(&self.0.read().forced_on)
+        *voters == self.0.read().forced_on
     }
 
     pub fn heeds(&self, era: u64) -> bool {

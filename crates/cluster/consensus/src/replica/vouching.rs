@@ -62,7 +62,10 @@ impl Replica {
                         next_telling = Instant::now();
                     }
                 }
-                None if is_due && self.status.borrow().leading.is_some() && Instant::now() >= next_telling => {
+                None if is_due
+                    && self.status.borrow().leading.is_some()
+                    && Instant::now() >= next_telling =>
+                {
                     next_telling = Instant::now() + TELLING_PAUSE;
                     if let Some(voters) = self.voters_in_era() {
                         fence.tell_shards(&VouchFor(voters)).await;

@@ -81,7 +81,16 @@ fn every_view_that_lacks_a_document_with_doubts_and_removals_gets_a_lead_to_it()
 fn check_leads(with_facts: bool) {
     let seeds = std::env::var("STORE_SEEDS")
         .map_or(if with_facts { 200 } else { 600 }, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    // A seed with facts takes over a second.
+    std::thread::scope(|scope| {
+        for first in 0..8 {
+            scope.spawn(move || check_seeds((first..seeds).step_by(8), with_facts));
+        }
+    });
+}
+
+fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
+    for seed in seeds {
         let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed), with_facts);
         let restored = Gaps::default();
         restored.restore(ordinal, &documents.table.lock(ordinal), &Default::default());
