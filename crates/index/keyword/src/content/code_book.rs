@@ -71,7 +71,12 @@ impl Heads {
 
     #[inline(always)]
     pub fn prefetch_head(&self, head: u128) {
-        prefetch(&self.by_number[usize::from(self.slots[usize::from(Self::home(head))]) % CODES]);
+        self.prefetch_number(self.slots[usize::from(Self::home(head))]);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_number(&self, number: u16) {
+        prefetch(&self.by_number[usize::from(number) % CODES]);
     }
 
     /// The head's slot, or the free one that it would take.

@@ -11,7 +11,7 @@
 //!
 //! The gaps and spellings are the text's bytes, whatever the rules. So under other rules the text is unpacked and split again.
 
-use std::{cell::RefCell, ops::Range};
+use std::{cell::RefCell, hint::select_unpredictable, ops::Range};
 
 use tidemark_core::{Formats, limits::MAX_TEXT_BYTES};
 use tidemark_text::{Marks, Words};
@@ -349,36 +349,39 @@ impl<'a> Coded<'a> {
     }
 
     pub(super) fn text(&self) -> Option<String> {
+        const SPACE: u64 = 1 << 56 | b' ' as u64;
         let (book, mut codes) = (&*BOOK, Vec::new());
-        let Self { mut literals, mut gaps, mut rest, .. } = *self;
+        let Self { mut literals, gaps, mut rest, .. } = *self;
         self.read_codes(&mut codes);
+        codes.iter().for_each(|&code| book.spellings.prefetch_number(code));
         // Short strings are written whole, and then partly overwritten.
-        let (mut text, mut end) = (vec![0; self.text_bytes + size_of::<u128>()], 0);
-        let mut add = |bytes: &[u8], length: usize| {
-            text.get_mut(end..end + bytes.len())?.copy_from_slice(bytes);
-            end += length;
-            Some(())
-        };
+        let (mut bytes, mut end, mut gaps_read) = (vec![0; self.text_bytes + size_of::<u128>()], 0, 0);
+        let text = &mut bytes[..];
         for (position, &code) in codes.iter().enumerate() {
-            if self.gapped[position / 8] >> (position % 8) & 1 == 0 {
-                add(b" ", 1)?;
-            } else if let code @ 1.. = *gaps.split_off_first()? {
-                let bytes = book.gaps[usize::from(code)].bytes.to_le_bytes();
-                add(&bytes, bytes[7].into())?;
-            } else {
-                take_gap(&mut rest).and_then(|(_, bytes)| add(bytes, bytes.len()))?;
-            }
-            if code == LITERAL {
-                take_literal(&mut literals).and_then(|(bytes, _)| add(bytes, bytes.len()))?;
-            } else {
-                let spelling = book.spellings.get(code);
-                add(&spelling.to_le_bytes(), length_of(spelling))?;
-            }
+            // Whether a word has a gap's code can't be foreseen, so no branch depends on that.
+            let is_gapped = self.gapped[position / 8] >> (position % 8) & 1 == 1;
+            let gap = book.gaps[usize::from(gaps.get(gaps_read).copied().unwrap_or(0))].bytes;
+            gaps_read += usize::from(is_gapped);
+            end = match select_unpredictable(is_gapped, gap, SPACE) {
+                0 if gaps[gaps_read - 1] == 0 => write(text, end, take_gap(&mut rest)?.1)?,
+                gap => write(text, end, &gap.to_le_bytes()).map(|_| end + (gap >> 56) as usize)?,
+            };
+            end = match book.spellings.get(code) {
+                0 => write(text, end, take_literal(&mut literals)?.0)?,
+                spelling => write(text, end, &spelling.to_le_bytes()).map(|_| end + length_of(spelling))?,
+            };
         }
-        take_bytes(&mut rest).and_then(|bytes| add(bytes, bytes.len()))?;
-        text.truncate(end);
-        String::from_utf8(text).ok().filter(|text| text.len() == self.text_bytes)
+        end = write(text, end, take_bytes(&mut rest)?)?;
+        bytes.truncate(end);
+        String::from_utf8(bytes).ok().filter(|text| text.len() == self.text_bytes)
     }
+}
+
+/// Returns where the bytes end, if they fit.
+#[inline(always)]
+fn write(text: &mut [u8], at: usize, bytes: &[u8]) -> Option<usize> {
+    text.get_mut(at..at + bytes.len())?.copy_from_slice(bytes);
+    Some(at + bytes.len())
 }
 
 /// The words of a text's [`LITERAL`] codes, in order.
