@@ -26,7 +26,7 @@ pub struct Status {
     pub replicas: u16,
     pub dense_dims: usize,
     pub token_dims: usize,
-    /// The bits that each dimension of a new token vector is stored in: 2, 4 or 8.
+    /// The bits that each dimension of a new token vector is stored in: 2, 4, 6 or 8.
     #[schema(value_type = u8)]
     pub token_bits: TokenBits,
     /// The models that make this cluster's vectors, if it was created with any.

@@ -1,8 +1,8 @@
 //! How finely a cluster stores token vectors, and the rounding to fewer than eight bits a dimension.
 //!
 //! A vector is [rotated](Rotation), which spreads its length evenly over its dimensions. Each value then becomes the
-//! nearest of a few evenly spaced *levels*: -3, -1, 1 and 3 at two bits, and the odd numbers from -15 to 15 at four.
-//! One scale multiplies them all. Nothing is trained, so a stored vector tells nothing of any other.
+//! nearest of a few evenly spaced *levels*: -3, -1, 1 and 3 at two bits, and the odd numbers from -15 to 15 at four,
+//! or from -63 to 63 at six. One scale multiplies them all. Nothing is trained, so a stored vector tells nothing of any other.
 
 mod rotation;
 
@@ -20,20 +20,24 @@ const MOST_STRETCH: f32 = 1.25;
 pub enum TokenBits {
     Two = 2,
     Four = 4,
+    Six = 6,
     #[default]
     Eight = 8,
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("token vectors take 2, 4 or 8 bits a dimension, not {0}")]
+#[error("token vectors take 2, 4, 6 or 8 bits a dimension, not {0}")]
 pub struct InvalidTokenBits(u8);
 
 impl TryFrom<u8> for TokenBits {
     type Error = InvalidTokenBits;
 
     fn try_from(bits: u8) -> Result<Self, InvalidTokenBits> {
-        let all = [Self::Two, Self::Four, Self::Eight];
-        all.into_iter().find(|&it| u8::from(it) == bits).ok_or(InvalidTokenBits(bits))
+        Self::ROTATED
+            .into_iter()
+            .chain([Self::Eight])
+            .find(|&it| u8::from(it) == bits)
+            .ok_or(InvalidTokenBits(bits))
     }
 }
 
@@ -58,12 +62,16 @@ pub struct Levels {
 }
 
 impl TokenBits {
+    /// All under eight, the finest first.
+    pub const ROTATED: [Self; 3] = [Self::Six, Self::Four, Self::Two];
+
     /// Rounds finite vectors that are laid end to end. Gives nothing at eight bits, where vectors are not rotated.
     pub fn levels(self, values: &[f32], dims: usize) -> Option<Levels> {
         // The gap between levels that rounds normally distributed values best, in standard deviations.
         let gap = match self {
             Self::Two => 0.996,
             Self::Four => 0.335,
+            Self::Six => 0.104,
             Self::Eight => return None,
         };
         let rotation = Rotation::new(dims);

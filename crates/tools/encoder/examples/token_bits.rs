@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let exact = scores_against(&filings);
     println!("bits  mean error     p99    most  top {TOP} kept  same best");
-    for bits in [TokenBits::Four, TokenBits::Two] {
+    for bits in TokenBits::ROTATED {
         let rough = scores_against(&Vec::from_iter(filings.iter().map(|it| bits.as_stored(it, dims))));
         let mut errors =
             Vec::from_iter(exact.concat().iter().zip(rough.concat()).map(|(a, b)| (a - b).abs()));

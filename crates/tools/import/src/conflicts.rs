@@ -100,7 +100,7 @@ pub fn holds_same(filing: &Filing, index: Index, held: &HeldDocument) -> bool {
     let values = own_values(filing, index).zip(held_values(held));
     let is_rounding = |(sent, stored): (&[f32], Vec<f32>)| {
         // After a restore, a cluster may hold vectors of fewer bits than its own.
-        let in_bits = |dims| [TokenBits::Four, TokenBits::Two].map(|bits| tokens_as_stored(bits, sent, dims));
+        let in_bits = |dims| TokenBits::ROTATED.map(|bits| tokens_as_stored(bits, sent, dims));
         let dims = held.tokens.iter().flatten().map(Vec::len).next().filter(|_| sent.len() == stored.len());
         is_near(sent, &stored) || dims.into_iter().flat_map(in_bits).any(|rounded| is_near(&rounded, &stored))
     };

@@ -2,7 +2,7 @@
 //!
 //! Vectors take a byte a dimension. Where one large value would make that too coarse for the promised
 //! error bound, the whole document takes two. A cluster with fewer [`TokenBits`] stores [`packed`] levels. Each
-//! document says which form it has, so one segment may have all four.
+//! document says which form it has, so one segment may have them all.
 
 use bytes::Bytes;
 use tidemark_core::{Levels, TokenBits, limits::MAX_DIMS, round_to_bytes};
@@ -32,6 +32,7 @@ enum Form {
     TwoBytes = 2,
     TwoBits = 3,
     FourBits = 4,
+    SixBits = 5,
 }
 
 impl Form {
@@ -41,6 +42,7 @@ impl Form {
             Self::OneByte | Self::TwoBytes => TokenBits::Eight,
             Self::TwoBits => TokenBits::Two,
             Self::FourBits => TokenBits::Four,
+            Self::SixBits => TokenBits::Six,
         }
     }
 
@@ -48,7 +50,7 @@ impl Form {
     fn width(self, dims: usize) -> usize {
         match self {
             Self::OneByte | Self::TwoBytes => dims.next_multiple_of(2),
-            Self::TwoBits | Self::FourBits => dims.next_multiple_of(4),
+            Self::TwoBits | Self::FourBits | Self::SixBits => dims.next_multiple_of(4),
         }
     }
 
@@ -58,6 +60,7 @@ impl Form {
             Self::TwoBytes => self.width(dims) * 2,
             Self::TwoBits => self.width(dims) / 4,
             Self::FourBits => self.width(dims) / 2,
+            Self::SixBits => self.width(dims) / 4 * 3,
         }
     }
 }
@@ -78,7 +81,7 @@ pub fn reduce_tokens(bits: TokenBits, content: &Bytes) -> Bytes {
 /// Gives nothing at eight bits.
 fn pack(bits: TokenBits, values: &[f32], dims: usize) -> Option<Bytes> {
     let Levels { rows, scales } = bits.levels(values, dims)?;
-    let form = if bits == TokenBits::Two { Form::TwoBits } else { Form::FourBits };
+    let form = [Form::TwoBits, Form::FourBits, Form::SixBits].into_iter().find(|form| form.bits() == bits)?;
     let mut content = Header { dims: (dims as u16).into(), form }.as_bytes().to_vec();
     content.reserve_exact(scales.len() * (size_of::<F32>() + form.row_bytes(dims)));
     content.extend(scales.iter().flat_map(|scale| scale.to_le_bytes()));
@@ -158,6 +161,7 @@ impl<'a> Document<'a> {
             Form::TwoBytes => values.extend(entries::<I16>(self.rows).iter().map(|value| value.get())),
             Form::TwoBits => packed::unpack::<2>(self.rows, values),
             Form::FourBits => packed::unpack::<4>(self.rows, values),
+            Form::SixBits => packed::unpack::<6>(self.rows, values),
         }
         let stored = self.form.width(self.dims);
         if !stored.is_multiple_of(4) {

@@ -105,11 +105,11 @@ proptest! {
         let random = &mut StdRng::seed_from_u64(seed);
         let query: Vec<Vec<f32>> = (0..count).map(|_| awkward(random, dims)).collect();
         let given: Vec<f32> = (0..random.random_range(1..20)).flat_map(|_| any_length(random, dims)).collect();
-        let all_bits = [TokenBits::Two, TokenBits::Eight, TokenBits::Four];
+        let all_bits = [TokenBits::Two, TokenBits::Eight, TokenBits::Four, TokenBits::Six];
         let segment = segment_of(&all_bits.map(|bits| encode_tokens_in(bits, &given, dims).unwrap()));
         let scores = MaxSim::new(&Vectors::quantize(&query.concat(), dims).unwrap())
-            .score(&[0, 1, 2].map(|row| (&segment, row)));
-        for (row, bits) in [(0, TokenBits::Two), (2, TokenBits::Four)] {
+            .score(&[0, 1, 2, 3].map(|row| (&segment, row)));
+        for (row, bits) in [(0, TokenBits::Two), (2, TokenBits::Four), (3, TokenBits::Six)] {
             let stored = segment.vectors(row).to_floats();
             let longest = stored.iter().map(|vector| length(vector)).fold(0.0, f64::max);
             let exact: f64 = query.iter().map(|q| stored.iter().map(|t| dot(q, t)).fold(f64::MIN, f64::max)).sum();
@@ -133,7 +133,7 @@ fn fewer_bits_move_vectors_of_any_shape_no_further_than_is_published() {
         let mut given = Vec::from_iter((0..200).map(|_| awkward(random, dims)));
         let axis = |one| Vec::from_iter((0..dims).map(|dim| f32::from(dim == one)));
         given.extend((0..dims.min(50)).map(axis));
-        for (bits, usual) in [(TokenBits::Two, 0.38), (TokenBits::Four, 0.12)] {
+        for (bits, usual) in [(TokenBits::Two, 0.38), (TokenBits::Four, 0.12), (TokenBits::Six, 0.04)] {
             let stored = bits.as_stored(&given.concat(), dims);
             let errors = Vec::from_iter(stored.chunks(dims).zip(&given).map(|(a, b)| distance(a, b)));
             let mean = errors.iter().sum::<f64>() / errors.len() as f64;
@@ -161,12 +161,21 @@ fn fewer_bits_always_give_the_same_bytes_and_scores() {
 }
 
 #[test]
+fn six_bits_always_give_the_same_bytes() {
+    let values = Vec::from_iter((0..1100).map(|place| (place * place % 23) as f32 - 11.0));
+    let contents = [11, 100].map(|dims| encode_tokens_in(TokenBits::Six, &values, dims).unwrap());
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&contents.concat()), 1_673_455_660_785_397_677);
+}
+
+#[test]
 fn contents_are_rounded_again_only_to_fewer_bits() {
     let values = noise(&mut StdRng::seed_from_u64(2), 1100 * 128, 1.0);
     let [two, four, eight] = [TokenBits::Two, TokenBits::Four, TokenBits::Eight]
         .map(|bits| encode_tokens_in(bits, &values, 128).unwrap());
     assert_eq!([two.len(), four.len(), eight.len()], [36, 68, 132].map(|each| 3 + 1100 * each));
     assert_eq!(reduce_tokens(TokenBits::Eight, &eight), eight);
+    assert_eq!(reduce_tokens(TokenBits::Six, &eight).len(), 3 + 1100 * 100);
+    assert_eq!(reduce_tokens(TokenBits::Six, &four), four);
     assert_eq!(reduce_tokens(TokenBits::Four, &four), four);
     assert_eq!(reduce_tokens(TokenBits::Four, &two), two);
     for finer in [four, eight] {

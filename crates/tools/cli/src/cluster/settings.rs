@@ -38,7 +38,7 @@ pub struct SettingsArgs {
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     token_dims: Option<u16>,
     /// Bits for each dimension of a token vector. Fewer take less room, and move scores more [default: 8]
-    #[arg(long, value_name = "2|4|8", value_parser = token_bits)]
+    #[arg(long, value_name = "2|4|6|8", value_parser = token_bits)]
     token_bits: Option<TokenBits>,
     /// How long a commit stays readable after the next replaces it [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = milliseconds)]
@@ -81,7 +81,7 @@ pub fn describe(settings: &Settings) -> String {
 }
 
 fn token_bits(text: &str) -> anyhow::Result<TokenBits> {
-    text.parse::<u8>().ok().and_then(|bits| bits.try_into().ok()).context("it must be 2, 4 or 8")
+    text.parse::<u8>().ok().and_then(|bits| bits.try_into().ok()).context("it must be 2, 4, 6 or 8")
 }
 
 /// Under a second, ordinary searches would expire and ordinary writes be throttled.
