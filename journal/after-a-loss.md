@@ -31,7 +31,7 @@ counts for up to 20 ms. And a dear search stayed where it was, since its shard s
 | At 30% of capacity | 0 of 2,999 | 65, 62 | At least 4, 0 |
 | At 55% | 0 of 5,478 | 95, 85 | At least 10, 4 |
 
-The two were not measured apart, and the earlier run also lacked the last change of [fair shares](fair-shares.md). The simulation never showed the 5% of the real run, whose cause is still open. A
+The two were not measured apart, and the earlier run also lacked the last change of [fair shares](fair-shares.md). The simulation never showed the 5% of the real run, whose cause is still open. One run of the script on the crowded machine missed 1.1%. A
 simulated rival slows every turn evenly, while a real one takes the core in slices, and from the threads that apply writes too.
 
 The first hedge compared a replica only with the one that would start soonest. With an empty queue that is the slow one itself, so it was never hedged once its peers were busy.

@@ -33,6 +33,18 @@ From the simulation's `overload` tests: three shards of one core, which answer 1
 Two keys with shares of 1 and 3, which offered 1,500 and 1,000 a second, got 261 and 727. The dear key had time for 30 a second, but most of its searches
 ran out of time among the parked jobs.
 
+On real processes, three shards of one core held 40,000 documents of the stand-in. The usual key sent 42 searches a second, and the flood 1,000 for 30-40 s. Old and new ran in turn, as
+development builds, on a machine with a load average of 90-350. The new one also had the changes [for slow shards](after-a-loss.md).
+
+| | Before, in four runs | After |
+| --- | --- | --- |
+| The usual key's misses, of about 1,650 in the flood (1,250 in the last) | 857, 1,094, 920, 711 | 0, 7, 0, 0 |
+| Its p99, ms | Missed | 98, 344, 125, 56 |
+| The flood's answers a second | 505, 349, 443, 432 | 337, 274, 332, 735 |
+
+The last row follows the machine's load, and does not settle whether fairness costs any capacity. In the simulation, the answers of both keys come to 95-101% of it. In one more run, all
+gateways, voters and the load shared one crowded core. The usual key then missed 7% in the flood, and 1% in a later run with no flood.
+
 ## What went wrong
 
 **Dear searches got round it.** Jobs that outlast a turn are parked, and under overload a pile of parked jobs takes the cores from the new ones. That rule knew no
@@ -47,3 +59,4 @@ first fifth of the time is still taken from all, or among thousands of light key
   flood costs the gateway CPU too, and no share helps once that alone fills it.
 - The bounds on memory, such as 8,192 open requests, are common to all keys.
 - Each wave updates the state of every key that searched in the last few seconds. That is nothing for tens of keys, and was not timed for thousands.
+- Under overload, gateways spend their whole budget of hedges, as they did before: 256 calls, and then one in a hundred. That is waste while every replica has a queue.
