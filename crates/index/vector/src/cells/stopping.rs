@@ -41,8 +41,8 @@ const EVEN_YIELD: f32 = 0.4;
 const NEAR_ONE_IN: usize = 1024;
 /// It is whole if that centre outscores the mean by this many times the scatter,
 const NEAR_SCATTERS: f32 = 3.2;
-/// and is never less than this.
-const LEAST_NEARNESS: f32 = 0.25;
+/// and is never less than this. Among wide vectors some queries are far from every centre, and would scan nearly all cells.
+const LEAST_NEARNESS: f32 = 0.7;
 
 /// The tolerance is multiplied by this. The best rows of a query that is far from every centre lie thinly over many cells, so
 /// more of them are left at any yield.
@@ -128,8 +128,8 @@ fn a_query_gets_less_of_the_tolerance_the_less_its_best_centres_stand_out() {
         let counts = super::count_levels(levels.into_iter());
         nearness((ruler, scatter), scores.len(), |level| counts[usize::from(level)] as usize)
     };
-    let [near, far, lost] = [0.25, 0.5, 5.0].map(|scatter| nearness_of(&scores, Some(scatter)));
-    assert!(near == 1.0 && (0.47..0.52).contains(&far) && lost == LEAST_NEARNESS, "{near} {far} {lost}");
+    let [near, far, lost] = [0.25, 0.35, 5.0].map(|scatter| nearness_of(&scores, Some(scatter)));
+    assert!(near == 1.0 && (0.82..0.88).contains(&far) && lost == LEAST_NEARNESS, "{near} {far} {lost}");
     assert_eq!(nearness_of(&scores, None), 1.0);
     assert_eq!(nearness_of(&[0.5; 16], Some(0.0)), LEAST_NEARNESS);
 }
