@@ -28,6 +28,30 @@ That is one run. The last row includes 0.9 for the table of counts.
 
 The first coder looked each word up as it was read. Three fifths of its loop waited for the book's 640 kB. It now asks for 32 words at a time, which took a put from 15.7 to 14.2 µs.
 
+### Other texts
+
+Both forms took turns in one program, a megabyte at a time. Encoding includes the trial split, and "a copy" is building, a birth and a death. The book came from other opinions than the first row's.
+
+| µs a text, frames and then codes | Bytes | Coded | Packed bytes | Encoding | A copy | Unpacking |
+| --- | --- | --- | --- | --- | --- | --- |
+| The workload's windows | 563 | 99% | 252, 202 | 11.5, 11.8 | 24.0, 8.5 | 1.2, 2.0 |
+| Supreme Court opinions | 12,850 | 100% | 5,129, 4,264 | 180, 248 | 383, 132 | 19, 36 |
+| First Circuit opinions from PDF files | 21,072 | 0% | The same | 640, 782 | 1,360, 1,376 | The same |
+| SciFact's abstracts | 1,402 | 22% | 631, 633 | 19.5, 27.8 | 41.0, 39.2 | 2.6, 3.1 |
+| The stand-in | 606 | 0% | The same | 8.4, 10.2 | 16.3, 16.1 | The same |
+| Programs' messages in German | 611 | 0% | The same | 16.4, 19.5 | 35.7, 36.5 | The same |
+| In Russian | 1,010 | 0% | The same | 64, 69 | 135, 135 | The same |
+
+A text that gets no codes pays for the attempt: 8-43% more at the gateway, which is 2-6% of these steps with three copies, and up to 11% with one. Merges and the log are not counted here, and don't change.
+**Unpacking codes is slower than zstd,** by 0.8 µs for a short hit. A snippet then splits that text, which takes several times as long. Snippets could read the codes, and don't yet.
+
+A coded row's 8.5 µs are still several times the roofline, which is about 1.5 for a hundred words. Most of it is inverting and writing the postings.
+
+## Six bits
+
+`--token-bits 6` takes 28 bytes for a vector of 32 dimensions, not 36. With the default model, on the starts of 60 opinions, 99.0% of the top ten were kept and the worst error was 0.003; four bits gave 96.2% and 0.010.
+It is not the default. A stored vector is about 0.03 from its original, so a query that lies along that difference breaks the promised 0.02, which eight bits keep for any vectors. Its token stage was not timed.
+
 ## Merges
 
 The store's benchmark, with 800,000 real documents and the writes of eight times as many, for 70 s, once. Each index has its own meter, so the changes are told apart.
@@ -52,6 +76,7 @@ A joined submission lands whole, so each watermark still lands with its own ops.
 
 Eight writers send a batch every 12 ms, so the usual pace of 10 ms would join few. A prototype at 40 ms took a third off the log's CPU, and took the p99 of acknowledgements from 55 to 100 ms.
 The pace is 25 ms, and only while an earlier submission is unanswered. By arithmetic that saves five sixths as many submissions, for half the added wait.
+**This was not measured.** In three pairs of small clusters, both programs lagged by seconds for want of CPU, which itself joins batches.
 
 The leader's table of winners has a cheaper hash. The old one was 3% of the log's profile, and the table's cache misses, which stay, were 11%.
 
