@@ -121,7 +121,7 @@ impl MapClient {
             if !rpc.set_cluster(saved.cluster) {
                 return Err(JoinError::ForeignFolder(first_seed.clone()));
             }
-            levels::recall(&env).await?;
+            levels::recall(&env, saved.cluster).await?;
         }
         let noted = env.level();
         let claim = if me.role == Role::Shard { Claim::Undecided } else { Claim::Nothing };
@@ -170,7 +170,7 @@ impl MapClient {
         env.spawn(async move {
             let error = tokio::select! {
                 biased;
-                error = levels::follow(&shared.env, noted) => error,
+                error = levels::follow(&shared.env, &shared.rpc, noted) => error,
                 error = heartbeat::run(&shared) => error,
                 error = follow::run(&shared) => error,
             };

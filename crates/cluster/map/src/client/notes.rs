@@ -13,7 +13,7 @@ pub(super) const VOTERS: &str = "voters";
 pub(super) const ERA: &str = "era";
 /// The shards that a shard or log node would tell a recovery of.
 pub(super) const SHARDS: &str = "shards";
-/// The cluster's level, once an upgrade has raised it.
+/// The cluster's id and level, once an upgrade has raised it.
 pub(super) const LEVEL: &str = "level";
 /// The voters that a shard has vouched for, and would tell a recovery of.
 pub(super) const VOUCHED: &str = "vouched";

@@ -279,3 +279,40 @@ async fn a_forced_recovery_from_before_the_finish_does_not_take_the_level_back()
     cluster.check_upgrade_has_ended().await.unwrap();
     assert_eq!(count_held(&client, 0..FILINGS.end + 1, answer.session).await, FILINGS.count() + 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_slept_through_the_switch_takes_a_cursor_from_after_it() {
+    let (cluster, client) = loaded(Shape::default()).await;
+    roll(&cluster, &cluster.all(), NEW).await;
+    let sleeper = cluster.clients().remove(1);
+    let speed = cluster.bed.speed(&sleeper.address);
+    speed.pause();
+    finish(&cluster).await;
+    let first = SearchRequest { limit: Some(10), ..filings::query(1) };
+    let next = SearchRequest { cursor: client.search(first.clone()).await.unwrap().cursor, ..first };
+    let expected = client.search(next.clone()).await.unwrap();
+
+    let (page, ()) = tokio::join!(biased; sleeper.search(next), async { speed.resume() });
+    assert_eq!(
+        serde_json::to_string(&page.unwrap().hits).unwrap(),
+        serde_json::to_string(&expected.hits).unwrap()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_from_another_cluster_does_not_bring_its_level() {
+    let (upgraded, _) = loaded(Shape::default()).await;
+    roll(&upgraded, &upgraded.all(), NEW).await;
+    finish(&upgraded).await;
+    let gateway = upgraded.with_role(Role::Gateway).remove(0);
+    let note = upgraded.bed.disk(&gateway).snapshot().remove("level").unwrap();
+    upgraded.all().iter().for_each(|node| upgraded.kill(node));
+
+    let other = Cluster::start(2, Shape::default()).await.unwrap();
+    other.kill(&gateway);
+    let mut folder = other.bed.disk(&gateway).snapshot();
+    folder.insert("level".into(), note);
+    other.bed.disk(&gateway).restore(&folder);
+    roll(&other, &[gateway], NEW).await;
+    assert_eq!(other.map().await.unwrap().level.spoken, Level::NEWEST);
+}
