@@ -54,6 +54,14 @@ impl Upgrader {
                 "this program does not know level {next}; run the new one"
             )));
         }
+        // The map's leader tests this too, but the runbook has the nodes before the followers.
+        tidemark_map::check_programs(builds.iter(), next).map_err(AdminError::Invalid)?;
+        self.check_logs(next, deadline).await?;
+        tidemark_map::raise_level(&self.rpc, &self.log_nodes, next, deadline).await?;
+        Ok(next)
+    }
+
+    async fn check_logs(&self, next: Level, deadline: Instant) -> Result<(), AdminError> {
         let log = self.log(deadline).await?;
         for index in Index::ALL {
             check(&log.status(index, deadline).await.map_err(silent(index))?, next)
@@ -65,8 +73,7 @@ impl Upgrader {
                 "an erasure is under way; `tidemark erase --status` shows how far it is".into(),
             ));
         }
-        tidemark_map::raise_level(&self.rpc, &self.log_nodes, next, deadline).await?;
-        Ok(next)
+        Ok(())
     }
 
     /// What the cluster has yet to do before it is wholly at `level`.

@@ -22,7 +22,7 @@ pub use admin::{
 };
 pub use client::{JoinError, MapClient};
 pub use keeper::Keeper;
-pub use plan::splits::ShardsForSplit;
+pub use plan::{levels::check_programs, splits::ShardsForSplit};
 pub use recovery::{adopt, check_following, force_recovery};
 pub use redundancy::{Redundancy, voters_outlive_a_zone};
 pub use ring::receipt_keys;

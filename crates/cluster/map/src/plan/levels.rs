@@ -7,7 +7,7 @@ use tidemark_core::{Level, Partition};
 use tidemark_wire::{
     Address,
     map::{Member, NodeState},
-    upgrade::{ClusterLevel, Upgrade},
+    upgrade::{Build, ClusterLevel, Upgrade},
 };
 
 use super::Observations;
@@ -32,20 +32,9 @@ pub(crate) fn raise(
     if roster.splits.other.is_some() {
         return Err("a split is under way; wait for its end, or cancel it".into());
     }
-    let (mut old, mut silent) = (Vec::new(), Vec::new());
-    for address in roster.nodes.keys() {
-        match seen.live(address) {
-            Some(heard) if heard.heartbeat.build.newest >= to => {}
-            Some(_) => old.push(address.clone()),
-            None => silent.push(address.clone()),
-        }
-    }
-    if !old.is_empty() {
-        return Err(format!(
-            "these nodes don't know level {to}: {}. Restart each with the new program",
-            old.join(", ")
-        ));
-    }
+    let heard = roster.nodes.keys().filter_map(|node| Some((node, &seen.live(node)?.heartbeat.build)));
+    check_programs(heard, to)?;
+    let silent = Vec::from_iter(roster.nodes.keys().filter(|node| seen.live(node).is_none()).cloned());
     if !silent.is_empty() {
         return Err(format!(
             "these nodes are down, and may have the earlier program: {}. Start each with the new one, or remove it with \
@@ -54,6 +43,21 @@ pub(crate) fn raise(
         ));
     }
     Ok(ClusterLevel { spoken: to, ..level.clone() })
+}
+
+/// Fails, and names them, if some of these nodes' programs don't know the level.
+pub fn check_programs<'a>(
+    builds: impl Iterator<Item = (&'a Address, &'a Build)>,
+    level: Level,
+) -> Result<(), String> {
+    let old = Vec::from_iter(builds.filter(|(_, build)| build.newest < level).map(|(node, _)| node.clone()));
+    if old.is_empty() {
+        return Ok(());
+    }
+    Err(format!(
+        "these nodes don't know level {level}: {}. Restart each with the new program",
+        old.join(", ")
+    ))
 }
 
 /// The level as it should now be.

@@ -196,7 +196,7 @@ fn newer_or_foreign_files_are_refused_and_left_alone() {
     let before = files(&disk);
     let other = StoreConfig::new(SlotRange::of_partition(0, 2), DENSE_DIMS, TOKEN_DIMS);
     assert!(matches!(Store::open(Arc::new(disk.clone()), other), Err(StoreError::Mismatch(_))));
-    let next = u32::from(tidemark_core::Level::NEWEST.formats().manifest) + 1;
+    let next = u32::from(tidemark_core::Formats::READABLE.manifest) + 1;
     state_file::save(&disk, "store/dense/manifest", next, &()).unwrap();
     let opened = Store::open(Arc::new(disk.clone()), eager_config());
     assert!(matches!(opened, Err(StoreError::Newer { version, .. }) if version == next));

@@ -157,6 +157,10 @@ async fn finishing_waits_for_absent_nodes_old_followers_and_splits() {
         log.follow(Index::Dense, "nightly", Some(newest), deadline).await.unwrap();
     };
     follow(OLD).await;
+    let gateway = &cluster.with_role(Role::Gateway)[..1];
+    roll(&cluster, gateway, OLD).await;
+    assert!(refusal(&cluster).await.contains(&format!("{}. Restart each with the new program", gateway[0])));
+    roll(&cluster, gateway, NEW).await;
     assert!(refusal(&cluster).await.contains("nightly. Restart each `tidemark backup follow`"));
     follow(NEW).await;
 
