@@ -23,7 +23,7 @@ from tidemark import AsyncClient
 
 Json = dict[str, Any]
 
-MIRANDA, SHORT_OPINION = "107252", "107254"
+MIRANDA, OTHER_OPINION = "107252", "107254"
 SENTENCE = 'He "has a right to remain silent." Miranda v. Arizona, 384 U.S. 436, 444 (1966).'
 
 
@@ -96,9 +96,9 @@ async def main() -> None:
             rows[f"Check {len(draft):,} characters: {len(found):,} citations, {cases} cases"] = {
                 "text": draft
             }
-        for id in [SHORT_OPINION, MIRANDA]:
+        for id in [OTHER_OPINION, MIRANDA]:
             rows[f"`cites`, {(await client.search(cites=id, total=True)).total:,} citing"] = {"cites": id}
-        for id in [SHORT_OPINION, MIRANDA]:
+        for id in [OTHER_OPINION, MIRANDA]:
             rows[f"`like` {len(await text_of(client, id)):,} characters"] = {"like": id}
         print("| | HTTP | Python | Command | MCP |\n| --- | --- | --- | --- | --- |")
         for name, body in rows.items():

@@ -333,6 +333,7 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("Accordingly, City of Chicago v. Morales", "Chicago v. Morales"),
         ("MIRANDA V. ARIZONA", "Miranda v. Arizona"),
         ("In re Gault", "In Re Gault"),
+        ("Terry v. State", "Terry v. Ohio"),
         ("Miranda", "Miranda v. Arizona"),
     ] {
         assert!(fits(name, title), "{name}");
@@ -353,6 +354,7 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("Acme Widget Co. v. Ohio", "Acme Gadget Co. v. Ohio"),
         ("Smith v. Bank of Alabama at Mobile", "Matheson v. Bank of Alabama at Mobile"),
         ("So it was in Katz. Smith v. United States", "Katz v. United States"),
+        ("State of Mississippi v. Addison", "Commonwealth v. Addison"),
         ("Smith v. Jones", ""),
     ] {
         assert!(!fits(name, title), "{name}");

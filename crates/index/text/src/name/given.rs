@@ -75,25 +75,25 @@ impl Side {
     fn is_within(&self, other: &Self) -> bool {
         let (telling, all) =
             (self.shared(other, |word| word.kind == Kind::Telling), self.shared(other, |_| true));
-        let is_sovereign =
-            matches!(&self.party.words[..], [only] if SOVEREIGNS.contains(&&*only.spellings[0]));
         // `New York` is not the `New York Times`.
         let is_lone_government = matches!(&self.party.words[..], [only] if only.kind == Kind::Government);
-        let is_state =
-            |word: &PartyWord| word.kind == Kind::Government && !word.spellings.contains(&"us".into());
         let has_initials =
             |initials: &str| other.party.words.iter().any(|word| word.spellings[0] == initials);
         match telling {
             _ if self.party.initials().is_some_and(|initials| has_initials(&initials)) => true,
-            _ if is_sovereign && matches!(&other.party.words[..], [only] if is_state(only)) => true,
             _ if is_lone_government && other.party.is_company => false,
             (_, 0) => all.0 > 0 && 3 * all.0 >= 2 * all.1,
             (shared, count) => shared == count || shared >= 2,
         }
     }
 
-    fn is(&self, other: &Self) -> bool {
-        self.letters == other.letters || self.is_within(other) || other.is_within(self)
+    /// A brief's `State` may be a title's `Ohio`. A title's `State` does not show which one it is.
+    fn is(&self, title: &Self) -> bool {
+        let is_state =
+            |word: &PartyWord| word.kind == Kind::Government && !word.spellings.contains(&"us".into());
+        let is_that_state = matches!((&self.party.words[..], &title.party.words[..]),
+            ([own], [other]) if SOVEREIGNS.contains(&&*own.spellings[0]) && is_state(other));
+        is_that_state || self.letters == title.letters || self.is_within(title) || title.is_within(self)
     }
 }
 
