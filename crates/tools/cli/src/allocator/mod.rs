@@ -20,9 +20,13 @@ use tidemark_env::note_allocated;
 
 /// Small blocks are aligned to this, and their sizes are its multiples.
 const GRAIN: usize = 16;
-const CLASSES: usize = 32;
-/// A thread keeps at most this many blocks of each size, which is 270 kB in all.
+/// The first classes are a grain apart. The others are mimalloc's own, four to a doubling, up to the middling blocks.
+const EVEN_CLASSES: usize = 32;
+const CLASSES: usize = Class::holding(MIDDLING_BYTES[0]).0 + 1;
+/// A thread keeps at most this many blocks of each size, and this many bytes of them. That is 1 MB in all, most of which would
+/// otherwise lie free in its own pages.
 const DEPTH: usize = 32;
+const STACK_BYTES: usize = 48 << 10;
 
 /// Mimalloc has twelve sizes of block above the first of these and up to the last, and gives each thread a page of 512 KiB
 /// for every size that it uses. Rounding up to the next of these takes a thread's 6 MiB down to 1.5.
@@ -47,13 +51,33 @@ fn share_this_threads_pages() {
 struct Class(usize);
 
 impl Class {
+    #[inline]
     fn of(layout: Layout) -> Option<Self> {
-        let number = layout.size().wrapping_sub(1) / GRAIN;
-        (number < CLASSES && layout.align() <= GRAIN).then_some(Self(number))
+        let is_small = (1..=MIDDLING_BYTES[0]).contains(&layout.size()) && layout.align() <= GRAIN;
+        is_small.then(|| Self::holding(layout.size()))
     }
 
+    #[inline]
+    const fn holding(bytes: usize) -> Self {
+        let last = bytes - 1;
+        if last < EVEN_CLASSES * GRAIN {
+            return Self(last / GRAIN);
+        }
+        let doublings = (last / (EVEN_CLASSES * GRAIN)).ilog2() as usize;
+        Self(EVEN_CLASSES + 4 * doublings + (last >> (last.ilog2() - 2)) % 4)
+    }
+
+    #[inline]
+    fn bytes(self) -> usize {
+        match self.0.checked_sub(EVEN_CLASSES) {
+            None => (self.0 + 1) * GRAIN,
+            Some(later) => ((5 + later % 4) * EVEN_CLASSES * GRAIN / 4) << (later / 4),
+        }
+    }
+
+    #[inline]
     fn layout(self) -> Layout {
-        Layout::from_size_align((self.0 + 1) * GRAIN, GRAIN).expect("the size is small")
+        Layout::from_size_align(self.bytes(), GRAIN).expect("the size is small")
     }
 }
 
@@ -90,7 +114,10 @@ impl Stacks {
     /// False if the stack is full.
     fn push(&self, class: Class, block: *mut u8) -> bool {
         let height = self.heights[class.0].get();
-        let Some(place) = self.blocks[class.0].get(usize::from(height)) else { return false };
+        let has_room = (usize::from(height) + 1) * class.bytes() <= STACK_BYTES;
+        let Some(place) = self.blocks[class.0].get(usize::from(height)).filter(|_| has_room) else {
+            return false;
+        };
         place.set(block);
         self.heights[class.0].set(height + 1);
         true
@@ -199,12 +226,30 @@ mod tests {
     /// The tests' own program uses the allocator too.
     #[test]
     fn the_block_that_was_freed_last_is_used_next_and_comes_zeroed_if_asked() {
-        let used = vec![7u8; 100];
-        let address = used.as_ptr().addr();
-        drop(used);
-        let zeroed = std::hint::black_box(vec![0u8; 110]);
-        assert_eq!(zeroed.as_ptr().addr(), address);
-        assert!(zeroed.iter().all(|&byte| byte == 0));
+        for size in [100, 3000] {
+            let used = std::hint::black_box(vec![7u8; size]);
+            let address = used.as_ptr().addr();
+            drop(used);
+            let zeroed = std::hint::black_box(vec![0u8; size + 10]);
+            assert_eq!(zeroed.as_ptr().addr(), address);
+            assert!(zeroed.iter().all(|&byte| byte == 0));
+        }
+    }
+
+    #[test]
+    fn each_size_has_the_least_class_that_holds_it_and_mimalloc_adds_nothing_to_the_larger_ones() {
+        for bytes in 1..=MIDDLING_BYTES[0] {
+            let class = Class::holding(bytes);
+            assert!(
+                bytes <= class.bytes() && (class.0 == 0 || Class(class.0 - 1).bytes() < bytes),
+                "{bytes}"
+            );
+        }
+        for class in (EVEN_CLASSES..CLASSES).map(Class) {
+            let block = std::hint::black_box(vec![7u8; class.bytes() - 1]);
+            // SAFETY: mimalloc made the block.
+            assert_eq!(unsafe { mimalloc::usable_size(block.as_ptr()) }, class.bytes());
+        }
     }
 
     #[test]
@@ -262,7 +307,8 @@ mod tests {
         ) -> Vec<Vec<T>> {
             for (number, list) in lists.iter_mut().enumerate() {
                 assert!(list.iter().all(|it| *it == item(number)) && list.as_ptr().is_aligned());
-                let length = (number * 37 + round * round * 101) % (2 * CLASSES * GRAIN / size_of::<T>());
+                let most_bytes = if number % 4 == 0 { MIDDLING_BYTES[1] } else { 2 * EVEN_CLASSES * GRAIN };
+                let length = (number * 37 + round * round * 101) % (most_bytes / size_of::<T>());
                 list.resize(length, item(number));
                 list.shrink_to_fit();
             }
