@@ -3,8 +3,7 @@
 ## The problem
 
 A search noted every block that it read, in case a page had come in from a bad disk meanwhile. Nearly always none had, and the notes were thrown away.
-In a release build on a crowded Zen 3, with a million real documents in two shards under writes, the guard took 7% of the search threads' time:
-3.1% for notes, 1.2% for going over them, and 2.7% in `getrusage`, which walks all the process's threads and was called for the gather and again for its hits.
+A profile of 0.5.0, with three million real documents in two shards, put the guard at 248 µs a search. Part of that is `getrusage`, which walks all the process's threads, and was called for the gather and again for its hits.
 
 ## Why the prototype often never engaged
 
@@ -37,17 +36,19 @@ Second runs and surveys are charged, and each job pays off 25 µs. Jobs take not
 
 ## Results
 
-The machine had three to four times more work than cores, so we give only shares of the search threads' samples, in 20 s each. The build was optimized without LTO, which makes every share a little different from a release's.
+Two clusters ran side by side on a Zen 3 without AVX-512, from one program with a switch. Each had a million real documents in two shards on a disk, 150 searches a second, and 300 writes an index.
+The machine had four to five times more work than cores and many searches were shed, so we give only shares of the search threads' samples, over 20 s. The build had no LTO, and its searches cost about a third more than a release's.
 
-| | Notes, and going over them | `getrusage` |
-| --- | --- | --- |
-| Release build, before | 4.3% | 2.7% |
-| Trust switched off; hits in the gather's job | 3.4% | |
-| Trusting | 0.1-0.4% | 1.1% |
-| Trusting, the worst run | 1.6-2.0% | |
+| Notes and their checks, % | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Trust switched off | 2.3 | The profile was lost | 2.4 |
+| **Trusting** | 0.3 | 1.0 | 0.5 |
+| Jobs that took notes all the same | None of 13,500 | 32% of 8,000 | 0.3% of 11,000 |
 
-In the good run, 96% of 11,500 jobs trusted. The others came in one spell with 11 withdrawals and no page-in, most likely a scrub. The worst run had no counters, so we don't know what held it back.
-Total CPU for a search varied by more than the gain from one run to the next, and shows nothing. A shard under a trickle of page-ins was not run: the tests only show that a witnessed window stays trusted, and that second runs are bounded.
+That is about 110 µs a search. `getrusage` took 0.8% on both sides, which both had the hits in the gather's job; that change was not timed apart. Run 2 had no page-in, so the likely cause is a scrub that the
+crowded machine drew out. Total CPU for a search varied by more than the gain, and shows nothing. A shard under a trickle of page-ins was not run: the tests only show that a witnessed window stays trusted, and that second runs are bounded.
+
+**A wrong reading.** Our first shares came from `perf report --comms search --sort sym`, and disagreed wildly between runs. It appears to keep or drop a whole symbol by one of its threads. Those above are counted from `perf script`.
 
 **What is left** is the two system calls at a job's end, against a roofline of next to nothing. Making them once for a whole batch of calls would save most of that, but an overtaken job would then have to be queued again.
 
