@@ -8,11 +8,12 @@ These are places to start:
 | Topic | Entries |
 | --- | --- |
 | The design | [Six decisions](../docs/architecture.md#six-decisions) |
-| Seals and corrections | [Rules withhold](rules-withhold.md), [one conditional write](one-conditional-write.md), [seals as facts](seals-as-facts.md), [a design without guesses](seals-without-guesses.md), [seals that travel](seals-that-travel.md), [stamps](stamps.md), [erasure](erasure.md), [receipts](receipts.md) |
-| Upgrades | [One level, and one migration](one-level.md) |
-| Lost disks and voters | [Voter recovery](voter-recovery.md), [old disks](old-disks-without-a-witness.md), [lost histories](strays.md) |
-| The keyword stage | [Search](keyword-search.md), [sketches](keyword-sketches.md), [conditions](conditions-once.md), [the dearest searches](keyword-tail.md) |
+| Seals and corrections | [Rules withhold](rules-withhold.md), [one conditional write](one-conditional-write.md), [seals as facts](seals-as-facts.md), [a design without guesses](seals-without-guesses.md), [seals that travel](seals-that-travel.md), [stamps](stamps.md), [erasure](erasure.md), [receipts](receipts.md), [lifted rules](lifted-rules-and-spellings.md), [leads that were followed](leads-of-0.6.0.md) |
+| Upgrades | [One level, and one migration](one-level.md), [no stop](upgrades-with-no-stop.md) |
+| Lost disks and voters | [Voter recovery](voter-recovery.md), [old disks](old-disks-without-a-witness.md), [lost histories](strays.md), [the fence](the-fence.md) |
+| Overload and failures | [Fair shares](fair-shares.md), [after a loss](after-a-loss.md), [the disk's reserve](a-reserve-for-todays-seals.md) |
+| The keyword stage | [Search](keyword-search.md), [sketches](keyword-sketches.md), [conditions](conditions-once.md), [the dearest searches](keyword-tail.md), [crowded conditions](crowded-conditions.md) |
 | The dense stage | [Cells, not graphs](cells-not-graphs.md), [one rule](one-dense-rule.md), [the table of cells](cell-table.md), [the roofline](dense-roofline.md) |
-| Writes and memory | [The cost of a write](cost-of-a-write.md), [the heap](a-smaller-heap.md), [staying level](staying-level.md) |
+| Writes and memory | [The cost of a write](cost-of-a-write.md), [a cheaper one](a-cheaper-write.md), [a guard that trusts](a-trusting-guard.md), [the heap](a-smaller-heap.md), [staying level](staying-level.md) |
 | Scale | [64 cores](lasting-on-64-cores.md), [splits](live-splits.md), [400 million documents](400-million.md) |
 | Testing | [Checks of 0.6.0](checks-of-0.6.0.md), [the simulation](simulation.md), [the outside check](outside-check.md), [changed tests](changed-tests.md), [checks of 0.5.0](checks-of-0.5.0.md), [those of 0.5.0](changed-tests-of-0.5.0.md), [bugs and their causes](bugs) |

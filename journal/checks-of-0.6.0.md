@@ -11,7 +11,7 @@
 | `rules` seeds | 300 pass | Before the fence |
 | `stories` seeds | 24 pass, and 120 did before the fence | eb3d3672 |
 | Plain and `mishaps` seeds | 100 and about 53 pass | Before the last changes to adoption |
-| The outside check, with settlements and lifts | 258,165 checks with no violation, and then two runs with [one each](#two-flags-on-receipts). Erasures, splits and zones are untried under its new model | 4cf32428, eb3d3672 |
+| The outside check, with settlements and lifts | 258,165 checks with no violation, and then two runs with one each, both [since fixed](lifted-rules-and-spellings.md). Erasures, splits and zones are untried under its new model | 4cf32428, eb3d3672 |
 | An upgrade of 1,936 opinions from 0.5.0, a new import and a restart | The same totals before and after the restart, and no panic | eb3d3672 |
 
 The 26 scripts that do not behave were judged by their last lines.
@@ -31,34 +31,48 @@ It found that sealing a rule's filings passes over corrected drafts, which [is f
 **A second reader** saw five files: `last_copies`, `thin_links`, `erasure`, `full_disks` and `voter_changes`. It called the two new expected failures weaker, since a failure anywhere, or any slowdown, would pass. The handover now fails only at its last line. The thin link has no second bound.
 It noted that the erasure's test no longer has puts that arrive at a full disk. It read no other changed test and no script.
 
-## Two flags on receipts
+## The second round of checks
 
-The outside check with `--clerks` raised these in a full run of the tests. Both are listed as open bugs. Their causes come from reading, and neither has a test of its own.
-
-| Flag | What happened | Likely cause |
+| Check | Result | Build |
 | --- | --- | --- |
-| `withheld.cited_match` | A receipt cited docket `99-43179`. A rule for `99–43179`, with a long dash, caught it; an admin released it whole; a new text came, and the receipt rightly withheld it. At the end, when the rules are lifted, it showed again | A lifted rule is matched by its hashes, which miss other spellings |
-| `citable.withheld` | A released hit was shown twice, withheld once in the seconds after the nodes came back from a fault, and then shown | A receipt is opened at a view that may be older than the release, while withholdings bind at once |
+| Copies of the seven scripts that the fence or the S3 check refuses, given `--without`, `adopt`, a witness, or a mock that honours conditions | All behave. A second reader agreed that each still looks for its bug. None was run with `--control` | ce114859 |
+| A tester on the migration: three clusters of 0.5.0, with 54 kills | 433,824 checks, and no difference from a fresh load. Rules, splits and full disks were not tried | ce114859 |
+| That tester on words, names, passages and hidden text | 11 wrong of 377 pairs of words, 9 of 187 names, 10 of 70 headings, and 63 of 122 hidden words stored. All are fixed, or are among the limits | ce114859 |
+| The outside check with `--clerks`, after the fixes to receipts | Seven runs, two with followers: 1.9 million checks, and no violation | e0dd9b31, 531ab785 |
+| A tester on the tutorial and about 1,000 drafts | No leak. An ellipsis or a bracket could hide a "not", and some quotations were skipped in silence | c1044fef |
+| That tester on the upgrade's runbook, three times, with a kill during `finish` | None of 3,161 writes and 2,166 searches failed, given one retry at the other gateway | c1044fef |
+| That tester on settlements, lifted rules and forced recoveries | No loss. One stall is among the known issues. A rule that is lifted during its sweep binds no receipt, by design, which the page now says | c1044fef |
 
-`--clerks` had been added to `scripts/test` an hour before. **It was taken out again because of these flags,** so the short runs have the workload of 0.5.0, and settle nothing. Put it back with the fixes.
+[The first changes to tests](changed-tests-of-0.6.0.md#a-second-reading) had a second reader, who tightened 16, and found that three of the limits could be narrowed. Two further readers judged the later changes up to 7833211e, and found none wrong. These are weaker than they could be:
+
+- The outside check now allows a released filing among what is new, which it had wrongly flagged, but does not demand it.
+- The oracle takes a 410's word that a cursor is from before an upgrade.
+- The store's tests of rot and crashes now mostly meet word codes, and the simulation's texts mostly zstd frames.
+- No random seed meets the refusal of a recovery on a former voter.
+
+Three tests failed once voters [needed vouching](the-fence.md#two-holes-in-every-voter), and their set-ups were changed: `a_follower_needs_no_shard…`, `the_first_map_after_a_power_cut…` and `accept_loss_ends_backfills_refill`. A reader found them as strict.
+The dense test `seal_ever_more` makes 240 searches in place of 200, to meet its own guard against an empty run.
+`stored_veils` raced the sweep that follows an upgrade. It failed once in CI, and then 60 times of 60 with ten copies side by side. It now waits for that sweep.
 
 ## Not done
 
-- **Nobody but its author has tried** the new words, names, passages or import, or the migration.
-- A second reading of the other changed tests. Their authors call these weaker: `remade_rule_survives_imported_lift`, `old_backup_hides_correction`, two inputs with `&` in `names.rs`, and the store's `gaps` seeds, which fell from 200 to 40.
-- The fence's author agreed that the stopped voters, the emptied voter and the second cluster are inherent. The other limits, two of them new, have had no second reader.
 - 1,000 seeds of `stories` and of `rules` on one build; the tests on two cores; CI beside busy loops.
-- The cost of the fence, of the marks for whole numbers, and of import's tree. Building a keyword segment takes 6% more instructions, and citations may be searched more slowly.
-- Hits for `§ 20-54` were 1.08% wrong when last measured. Causes were mended afterwards.
+- The reviewers' scripts on the present code, and the traces of `counts_slow_with_deletes` and `hold_leaks_memory`.
+- A tester for the speed work: word codes, the dense rule, the guard's trust, fair shares and routing.
+- The cost of the fence and of import's tree, on a quiet machine.
 
 ## Leads
 
-- **The full log.** After the handover in `last_copies`, each log node kept its one 600 KB batch file for 160 simulated seconds, while its Raft logs filled the rest of the 1 MB. Why it is not trimmed is unknown.
-- **The thin link.** The shard receives 332 KB for 250 KB of batches, so a hedge probably fetches two twice. From second 2 to 8 its heartbeats get no reply. It is not ready after 16 s either, so it may never be.
-- Five leads on seals and backups [have been settled](leads-of-0.6.0.md).
-- Files from between two builds of this work made a shard panic, in `postings/blocks.rs`. The keyword format had changed under one number.
+[Earlier ones](leads-of-0.5.0.md), and [those that have been followed](leads-of-0.6.0.md), have their own entries.
+
+- A released filing keeps 1.9 kB of memory for good, against 1.1 while it is withheld.
+- One note of 0.5.0 in 2,048 passes for a trace, and withholds its filing at the upgrade.
+- A counted name took 36 ms in place of 16 once initials were read, in one run of development builds.
+- Citations cost the keyword stage 0.96-1.13 of what they did in 0.5.0, and 1.3-1.4 at p99.
 
 ## What slowed the work
 
 Nine builds on 32 cores reached a load of 700, and their compilers' caches filled the disk twice. A full run of the tests moved at 14 a minute until it was given priority and its data was put in memory.
 Files passed from one editor to the next under a lock. Two large changes held about 100 files each for an hour, and were landed by another hand before their tests passed. Smaller steps would have left time for testers.
+
+Later, the unoptimized program cut a rebuild of the cluster tests from many minutes to 39 s. Cargo gives tokio other features for each set of `-p` options, so changing that set rebuilds the whole workspace.

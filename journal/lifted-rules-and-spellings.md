@@ -1,6 +1,6 @@
 # Lifted rules and other spellings; receipts in a view that lags
 
-The outside check with `--clerks` raised [two flags](checks-of-0.6.0.md#two-flags-on-receipts). Both guesses at their causes were right.
+The outside check with `--clerks` raised two flags. Both guesses at their causes were right.
 
 ## A lifted rule matched less than it had
 
