@@ -11,7 +11,10 @@ And a gateway that restarted forgot the text that it had saved, and set no bound
 It takes a partition that it has not heard from to have 2 GiB.
 
 **Test.** `vocabulary::batches_that_have_waited_for_their_turn…` and `a_restarted_gateway_allows_for_the_words_that_it_had_saved`, in the simulation.
+On real processes, `tests/bugs/large/new_words.py` killed the shard before the fix, with batches of 1.5 million words, and did not after it.
+
+**What failed.** With batches of 4 million words, the shard still died in one run of two: the first left it just under its bound, so a second was let in. A batch that is over a 64th of the memory is now refused once words take half their share.
 
 **Cost.** A gateway that starts during a bulk load's lag holds its texts back for that lag.
 
-**What remains.** Each gateway may send one batch of any size, which as new words takes about 1 GB.
+**What remains.** Until then each gateway may send one batch of any size, which as new words takes about 1 GB.

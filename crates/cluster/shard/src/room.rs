@@ -21,8 +21,12 @@ const LONGEST_DIP: Duration = Duration::from_secs(10);
 /// the rest is for searches, and for the batches that were saved before puts were refused.
 const VOCABULARY_ONE_IN: u64 = 4;
 
-pub(crate) fn is_vocabulary_full(shard: &Shard, store: &Store) -> bool {
-    shard.config.memory_bytes.is_some_and(|bytes| store.vocabulary_bytes() > bytes / VOCABULARY_ONE_IN)
+/// What they take of that part.
+pub(crate) fn vocabulary_fill(shard: &Shard, store: &Store) -> f64 {
+    shard
+        .config
+        .memory_bytes
+        .map_or(0.0, |bytes| store.vocabulary_bytes() as f64 / (bytes / VOCABULARY_ONE_IN) as f64)
 }
 
 /// What a store asks of its disk. The default stands for no store.

@@ -31,6 +31,8 @@ pub struct Progress {
     pub awaits_cells: bool,
     /// Distinct words and names of fields take all the memory that they may, so keyword puts are refused.
     pub is_vocabulary_full: bool,
+    /// They take half of that, so the rest of the memory might not hold the words of a large batch.
+    pub is_vocabulary_large: bool,
     /// The packed size of the keyword batches, of all partitions, between `applied` and `sealed`.
     pub waiting_keyword_bytes: u64,
     /// The most that the shard can have, if that is known.

@@ -49,7 +49,7 @@ pub struct Place<'a> {
 }
 
 impl Backlog {
-    /// Nothing, if the puts would take a partition past this gateway's share. A batch of any size may go alone.
+    /// Nothing, if the puts would take a partition past this gateway's share. A larger batch may go alone.
     /// `newest` is the keyword commit of the last barrier.
     pub fn enter(
         &self,
@@ -87,6 +87,14 @@ impl Backlog {
         }
         Some(Place { backlog: self, texts })
     }
+}
+
+/// The most text that a batch may have, if the puts have more. A larger one may go alone only while words take little memory.
+pub fn exceeded_text_bytes(puts: &[Put], survey: &Survey) -> Option<u64> {
+    let crowded = survey.reports().filter(|report| report.is_vocabulary_large);
+    let most_bytes = crowded.filter_map(|report| report.memory_bytes).min()? / MEMORY_PER_TEXT_BYTE;
+    let bytes: u64 = puts.iter().map(|put| tidemark_keyword::text_bytes(&put.content) as u64).sum();
+    (bytes > most_bytes).then_some(most_bytes)
 }
 
 impl Place<'_> {

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::{
-    backlog::{Backlog, Place},
+    backlog::{Backlog, Place, exceeded_text_bytes},
     held::LookUps,
     queue::{Queues, Unsaved},
     stamping::Stamper,
@@ -107,6 +107,12 @@ impl Ingest {
             // The batches that this one has waited for may have filled it.
             if wave.survey.is_vocabulary_full() {
                 return Err(Unsaved::Refused(vocabulary_full()));
+            }
+            if let Some(most_bytes) = exceeded_text_bytes(texts, &wave.survey) {
+                return Err(Unsaved::Refused(ApiError::too_large(format!(
+                    "distinct words and names of fields take an eighth of a shard's memory, so a batch may have only \
+                     {most_bytes} bytes of text. Nothing was saved. Send it in parts"
+                ))));
             }
             if let Some(place) = self.backlog.enter(texts, &wave.survey, newest, gateways) {
                 return Ok(place);

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     replica::{Replica, State},
-    room::{Allowance, is_vocabulary_full},
+    room::{Allowance, vocabulary_fill},
     shard::Shard,
 };
 
@@ -41,14 +41,16 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
 fn progress(shard: &Shard, replica: &Replica) -> Progress {
     let (state, progress) = (replica.state(), replica.store.progress());
     let Allowance { room, reserve_bytes, lacking_bytes } = Allowance::of(replica);
+    // It covers every commit that is reported as applied, since gateways send more text on hearing of those.
+    let vocabulary = vocabulary_fill(shard, &replica.store);
     Progress {
         ready: replica.is_ready(),
         room,
         reserve_bytes,
         lacking_bytes,
         awaits_cells: state.awaits_cells,
-        // It covers every commit that is reported as applied, since gateways send more text on hearing of those.
-        is_vocabulary_full: is_vocabulary_full(shard, &replica.store),
+        is_vocabulary_full: vocabulary > 1.0,
+        is_vocabulary_large: vocabulary > 0.5,
         waiting_keyword_bytes: state.waiting_bytes.keyword,
         memory_bytes: shard.config.memory_bytes,
         ..progress

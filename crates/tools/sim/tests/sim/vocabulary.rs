@@ -74,6 +74,18 @@ async fn batches_that_have_waited_for_their_turn_are_refused_once_earlier_ones_h
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_batch_must_come_in_parts_once_words_take_half_their_share() {
+    let (cluster, client) =
+        loaded(Shape { voters: 1, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() }).await;
+    cluster.limit_memory(&cluster.with_role(Role::Shard)[0], 4 << 20);
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    write(&client, Index::Keyword, new_words(1000, 8000)).await.unwrap();
+    let failure = write(&client, Index::Keyword, new_words(1001, 8000)).await.unwrap_err();
+    assert!(failure.to_string().contains("only 65536 bytes of text"), "{failure}");
+    write(&client, Index::Keyword, new_words(1001, 1000)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restarted_gateway_allows_for_the_words_that_it_had_saved() {
     let (cluster, client) =
         loaded(Shape { voters: 1, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() }).await;
