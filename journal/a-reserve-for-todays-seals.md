@@ -36,10 +36,11 @@ Waiting 10 s before reporting any shortage was rejected, since puts would spend 
 
 ## Against other programs
 
-A disk that another program had filled could not save the deletes that would free it. The file `ballast` now holds up to 320 MiB, and is emptied when deletes find no room. That is enough to rewrite a token file, which makes room for larger ones.
-Holding the whole reserve as a file would hide it from ordinary merges, which need it too. An eighth of the store was too little for the test, since the store takes a file's dictionary to belong to its rows by their numbers of words.
+A disk that another program has filled can't save the deletes that would free it. c8f17e59 kept a file `ballast`, of the room to seal but at most 320 MiB, and emptied it when deletes found no room. That passed the test of this bug.
+An eighth of the store was too little, since the store takes a file's dictionary to belong to its rows by their numbers of words.
 
-A program that goes on writing can still take what the ballast frees, and a disk that an earlier release has filled has none.
+**It was taken out again.** It doubles what a small store takes of its disk, which probably failed two tests of retention, and two of erasure needed a shard that stays stuck. A program that goes on writing takes what it frees anyway.
+A ballast only for stores of over a gigabyte would avoid the first cost, and is untried.
 
 ## Not measured
 

@@ -15,4 +15,4 @@ nor for the puts before them that the log had saved and the shard had yet to app
 
 **Cost.** About 100 bytes of disk for each filing. The script's disks take 182,000 filings; they confirmed 276,000 before, and could not save them.
 
-**What remains.** A disk that is already that full needs more room before deletes can free it. Against other programs there is [a ballast](../a-reserve-for-todays-seals.md#against-other-programs).
+**What remains.** A disk that is already that full, or that another program fills, needs more room before deletes can free it. [A ballast](../a-reserve-for-todays-seals.md#against-other-programs) was tried.

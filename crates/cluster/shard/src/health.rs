@@ -9,7 +9,7 @@ use tidemark_wire::shard::Migration;
 use tidemark_wire::shard::Room;
 use tokio::time::sleep;
 
-use crate::{ballast, room::Needs, shard::Shard};
+use crate::{room::Needs, shard::Shard};
 
 const STEP: Duration = Duration::from_secs(1);
 /// Counted in steps, so that a pause of the whole process is not held against the disk.
@@ -121,10 +121,6 @@ async fn probe(shard: &Shard) -> Infallible {
             let room_bytes = space.free_bytes.saturating_sub(needs.reserve_bytes(space));
             shard.membership.update_report(|report| report.disk.room_bytes = Some(room_bytes));
             room = needs.room(space);
-            if needs.sealing_bytes > 0 {
-                let disk = shard.env.disk();
-                let _ = shard.env.run(Lane::Raft, move || ballast::fit(&*disk, needs, space)).await;
-            }
         }
         shard.health.set_stuck(Task::Probe, !works);
         // Before the first write too, so that a shard which refuses its folder leaves it unchanged.

@@ -5,7 +5,6 @@
 //! [`peers`] holds what a replica keeps for the others of its partition, and [`erasure`] rids its files of sealed content.
 //! [`room`] says what a filling disk must refuse.
 
-mod ballast;
 mod erasure;
 mod follow;
 mod health;

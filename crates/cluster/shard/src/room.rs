@@ -34,7 +34,7 @@ pub(crate) fn vocabulary_fill(shard: &Shard, store: &Store) -> f64 {
 pub(crate) struct Needs {
     stored_bytes: u64,
     /// The free bytes that it takes to seal any of its rows, and to free them.
-    pub sealing_bytes: u64,
+    sealing_bytes: u64,
 }
 
 impl Needs {

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use tidemark_core::{Commit, Index, Partition};
-use tidemark_env::{Lane, disk::is_full};
+use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_wire::map::{Member, NodeState, Report};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    ballast,
     health::{self, Task},
     replica::{Ended, Replica},
     room::{Allowance, Gauge},
@@ -102,9 +101,6 @@ pub(crate) async fn attempt<T: Send + 'static>(
     if let Work::Checkpoint(index) = work {
         let fails = match &outcome {
             Err(Ended::Store(StoreError::Io { source, .. })) => {
-                if is_full(source) && replica.store.has_unsaved_deletes(index) {
-                    let _ = shard.on_disk(ballast::release).await;
-                }
                 let reading = Gauge::default().read(shard, &replica.store).await;
                 !reading.is_some_and(|it| health::is_excused(source, Allowance::by(it, replica).room))
             }

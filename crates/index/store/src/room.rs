@@ -1,8 +1,8 @@
 //! The free disk that it takes to seal any of a store's filings, and to free their rows.
 
-use tidemark_core::{Index, PerIndex};
+use tidemark_core::PerIndex;
 
-use crate::{Store, store::with_index};
+use crate::Store;
 
 /// What one delete takes in one index's file.
 const TOMBSTONE_BYTES: u64 = 32;
@@ -12,13 +12,6 @@ const DOUBT_BYTES: u64 = 110;
 const DECISION_BYTES: u64 = 52;
 
 impl Store {
-    /// Whether the next checkpoint may let a merge free some rows.
-    pub fn has_unsaved_deletes(&self, index: Index) -> bool {
-        with_index!(self, index, |store| {
-            store.snapshot().segments.iter().any(|it| it.file.is_none() && it.catalog.tombstones.count() > 0)
-        })
-    }
-
     /// No row leaves its file before its delete is saved, and then only when that file is rewritten.
     pub fn room_to_seal(&self) -> u64 {
         let progress = self.progress();

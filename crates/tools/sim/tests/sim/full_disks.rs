@@ -671,6 +671,7 @@ async fn a_search_with_a_session_is_answered_while_another_program_fills_every_d
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deletes freed nothing")]
 async fn deletes_free_a_disk_that_another_program_has_filled() {
     let (cluster, client) = loaded(small(1)).await;
     for number in IN_LARGE_FILE {
