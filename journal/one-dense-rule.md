@@ -1,5 +1,7 @@
 # One dense stopping rule for the cluster
 
+The rule now stops [each half of the slots by itself](dense-juries.md).
+
 **Problem.** Each partition stopped scanning cells by its own rows, so approximate answers depended on how rows were divided. A hold could then not give the same
 bits after a split: a prototype's halves differed from their parent in 24% of dense lists.
 
