@@ -88,6 +88,8 @@ impl Call for BeginSplit {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CancelSplit {
     pub partitions: u16,
+    /// It repeats a cancel that a forced recovery may have lost, and so spares a split that was begun since.
+    pub is_repeated: bool,
 }
 
 impl Call for CancelSplit {

@@ -178,7 +178,17 @@ pub async fn cancel_split(
     partitions: u16,
     deadline: Instant,
 ) -> Result<(), AdminError> {
-    ask_leader(rpc, log_nodes, &CancelSplit { partitions }, deadline).await
+    ask_leader(rpc, log_nodes, &CancelSplit { partitions, is_repeated: false }, deadline).await
+}
+
+/// As [`cancel_split`], if that split is from before the last forced recovery.
+pub(crate) async fn cancel_split_again(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    partitions: u16,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    ask_leader(rpc, log_nodes, &CancelSplit { partitions, is_repeated: true }, deadline).await
 }
 
 /// Raises the cluster's level, if every node can follow. It returns once the decision is saved.

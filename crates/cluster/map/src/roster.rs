@@ -199,7 +199,7 @@ pub(crate) struct History {
     /// replaced may still run on them. Snapshots of format 4 end before it.
     #[serde(deserialize_with = "or_default")]
     pub left_out: BTreeSet<Address>,
-    /// When that recovery was forced, by the forced node's clock. Only the format needs it.
+    /// When that recovery was forced, by the forced node's clock. It is zero again once the splits have changed.
     #[serde(deserialize_with = "or_default")]
     forced_at: Timestamp,
     /// Snapshots of format 5 end before it.
@@ -298,6 +298,11 @@ impl History {
         }
     }
 
+    /// Whether the splits are as a forced recovery has found them.
+    pub fn has_recovered_splits(&self) -> bool {
+        self.forced_at != Timestamp::default()
+    }
+
     fn advance(&mut self, change: Change) {
         self.version += 1;
         for node in change.changed {
@@ -318,6 +323,7 @@ impl History {
         self.roster.voter_count = change.voter_count.unwrap_or(self.roster.voter_count);
         if let Some(splits) = change.splits {
             self.roster.set_splits(splits);
+            self.forced_at = Timestamp::default();
         }
         self.checksum = checksum(self.roster.members());
     }

@@ -305,6 +305,9 @@ impl Keeper {
 
     async fn cancel_split(self: Arc<Self>, request: CancelSplit, context: Context) -> Result<(), Refusal> {
         self.check_heard_all()?;
+        if request.is_repeated && !self.read(History::has_recovered_splits)? {
+            return Err(Refusal::Invalid("the split was begun after the recovery".into()));
+        }
         self.obey(context, |roster, seen| plan::splits::cancel(roster, seen, request.partitions)).await
     }
 

@@ -138,10 +138,9 @@ async fn pass_recovery(
     }
     if !replica.store.applied().reaches(&resumed) {
         let basis = own_basis(shard, replica, feeds, recoveries).await?;
-        let chosen = chosen_basis(shard, replica, &feeds.keyword.source, basis).await;
-        if chosen.resumed != resumed {
-            return Err(Ended::Recovered);
-        } else if chosen != basis {
+        let chosen =
+            chosen_basis(shard, replica, &feeds.keyword.source, basis).await.ok_or(Ended::Recovered)?;
+        if chosen != basis {
             tracing::warn!(
                 "the partition goes on from another replica's files, which this shard will copy once that one is ready; if \
                  it is lost for good, force another recovery"
@@ -180,14 +179,17 @@ async fn own_basis(
     Ok(Basis { resumed, stamps })
 }
 
-/// The partition's basis for the recovery that `own` names, or for a later one.
-async fn chosen_basis(shard: &Shard, replica: &Replica, keyword: &Source<'_>, own: Basis) -> Basis {
+/// The partition's basis for the recovery that `own` names, unless there has been a later one.
+async fn chosen_basis(shard: &Shard, replica: &Replica, keyword: &Source<'_>, own: Basis) -> Option<Basis> {
     let store = replica.store.clone();
     let highest = shard.env.run(Lane::Heavy, move || store.highest_stamps()).await;
     let (began, mut has_warned) = (Instant::now(), false);
     loop {
-        if let Some(chosen) = keyword.recoveries().await.basis.filter(|it| it.resumed.reaches(&own.resumed)) {
-            return chosen;
+        let recoveries = keyword.recoveries().await;
+        if let Some(chosen) = recoveries.basis.filter(|it| it.resumed.reaches(&own.resumed)) {
+            return (chosen.resumed == own.resumed).then_some(chosen);
+        } else if recoveries.resumed() > own.resumed.keyword {
+            return None;
         }
         let turn = turn(shard, replica.partition).await;
         let is_late = began.elapsed() >= PEER_PATIENCE;
@@ -209,6 +211,10 @@ async fn chosen_basis(shard: &Shard, replica: &Replica, keyword: &Source<'_>, ow
             if turn == Turn::ForChildren
                 && keyword.recoveries().await.basis.is_none_or(|it| it.resumed != own.resumed)
             {
+                tracing::warn!(
+                    "a new partition of the split has no copy that is up, and has gone on from other files than these. Start \
+                     its shards, or if their disks are lost for good, force another recovery"
+                );
                 sleep(PEER_PATIENCE).await;
             }
             continue;

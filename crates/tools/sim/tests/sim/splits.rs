@@ -556,9 +556,9 @@ fn a_cancel_outlives_a_recovery_from_a_log_that_lacks_it() {
     });
 }
 
+/// The parent lacks commits that the child had kept, so it would give other answers under the same numbers.
 #[test]
-#[should_panic(expected = "the child was not filled")]
-fn a_child_that_loses_its_disks_after_a_recovery_is_filled_from_a_parent_that_was_away() {
+fn a_child_that_loses_its_disks_after_a_recovery_is_filled_from_a_parent_that_was_away_only_by_another() {
     block_on(async {
         let story = Story::begin(one_partition()).await;
         let cluster = &story.cluster;
@@ -583,17 +583,16 @@ fn a_child_that_loses_its_disks_after_a_recovery_is_filled_from_a_parent_that_wa
         }
         emptied.iter().chain(&parents).for_each(|shard| cluster.boot(shard));
         sleep(seconds(120)).await;
-        assert!(
-            cluster.map().await.unwrap().scattered_ready(CHILD).next().is_some(),
-            "the child was not filled"
-        );
+        let is_filled = |map: &ClusterMap| map.scattered_ready(CHILD).next().is_some();
+        assert!(!is_filled(&cluster.map().await.unwrap()));
+        story.force(&logs[0]).await;
+        story.until_map(is_filled).await;
         within(seconds(120), async || open(&story.client).await).await.unwrap();
         story.ends_with(2).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "the new split was cancelled")]
 fn a_shard_that_slept_through_a_recovery_cancels_no_new_split() {
     block_on(async {
         let story = Story::begin(one_partition()).await;

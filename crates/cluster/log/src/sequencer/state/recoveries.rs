@@ -175,10 +175,12 @@ impl RecoveryBook {
     pub fn of_partition(&self, partition: Partition, loss: &Loss, lifts: PerIndex<Lifts>) -> Recoveries {
         let hidden = self.gaps.iter().filter(|gap| !loss.was_named(gap.commits.start, gap.whole));
         let skipped = hidden.map(|gap| gap.commits.clone()).collect();
+        // A retiring parent's may be later than its child's own.
+        let bases = self.bases.iter().filter(|(owner, _)| owner.covers(partition)).map(|(_, basis)| *basis);
         Recoveries {
             all: self.past.clone(),
             whole: loss.past.clone(),
-            basis: self.bases.iter().rfind(|(owner, _)| owner.covers(partition)).map(|(_, basis)| *basis),
+            basis: bases.max_by_key(|basis| basis.resumed.keyword),
             lifts,
             skipped,
         }

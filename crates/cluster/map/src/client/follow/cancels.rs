@@ -1,7 +1,7 @@
 //! Shards remember that a split was cancelled, since a forced recovery may bring back a map in which it goes on.
 //!
-//! They then cancel it again. A shard forgets a cancel once it sees any map that is neither the cancel's nor such a one.
-//! So one that was down through both a recovery and the start of a like split cancels that too, which loses nothing.
+//! They then cancel it again, unless the leader knows that the split was begun after the recovery. A shard forgets
+//! a cancel once it sees any map that is neither the cancel's nor such a one.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tidemark_env::{Lane, state_file};
 use tidemark_wire::{map::ClusterMap, splits::Splits};
 use tokio::time::{Instant, timeout};
 
-use crate::{AdminError, cancel_split, client::Shared};
+use crate::{AdminError, admin::cancel_split_again, client::Shared};
 
 const PATH: &str = "cancelled-split";
 const VERSION: u32 = 1;
@@ -53,13 +53,13 @@ impl Cancels {
         }
         let Some(cancelled) = self.cancelled.filter(|it| it.after_cancel() != Some(now)) else { return };
         if cancelled.splits == now.splits && cancelled.era < era {
-            tracing::warn!(
-                "a forced recovery has brought back a split that was cancelled; cancelling it again"
-            );
             let (log_nodes, deadline) = (shared.log_nodes(), Instant::now() + PATIENCE);
             // After a success the next map shows the cancel, which is then noted for this era.
-            match cancel_split(&shared.rpc, &log_nodes, map.settings.partitions, deadline).await {
-                Ok(()) | Err(AdminError::Invalid(_)) => {}
+            match cancel_split_again(&shared.rpc, &log_nodes, map.settings.partitions, deadline).await {
+                Ok(()) => tracing::warn!(
+                    "a forced recovery had brought back a cancelled split, which is cancelled again"
+                ),
+                Err(AdminError::Invalid(_)) => {}
                 Err(_) => return,
             }
         }
