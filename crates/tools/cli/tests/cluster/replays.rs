@@ -2,7 +2,7 @@
 //!
 //! The release that made it recorded the answers. Its holds lie before, during and after a move of the dense rows
 //! from one codebook to the next, and documents were edited and sealed after them. All releases split its words alike,
-//! so only an approximate search under an earlier codebook may differ, by being exact.
+//! so only an approximate search may differ. It is exact under an earlier codebook, and follows today's rule under the present one.
 
 use std::{
     fs,
@@ -77,7 +77,7 @@ async fn holds_of_0_4_0_keep_their_filings() {
 }
 
 #[tokio::test]
-async fn holds_of_0_5_0_keep_their_filings_and_their_dense_candidates() {
+async fn holds_of_0_5_0_keep_their_filings_and_their_recall() {
     replay_holds("8d80439", true).await;
 }
 
@@ -91,15 +91,22 @@ async fn replay_holds(release: &str, has_todays_codebooks: bool) {
             serde_json::from_reader(zstd::Decoder::new(file).unwrap()).unwrap();
         corrections.into_iter().for_each(|(place, answer)| record[place].2 = answer);
     }
+    let (mut approximate, mut found_of_exact, mut all_exact) = (Vec::new(), 0, 0);
     // The first time, the shards rebuild their keyword files. The second time, this version has written the files.
     for _ in 0..2 {
         cluster.start_stopped().await;
         for (path, body, expected) in &record {
             let mut found = answer(&cluster, path, body).await;
-            if !has_todays_codebooks && body["vector"].is_array() && body["exact"] != true {
+            if body["vector"].is_array() && body["exact"] != true {
                 let exact = answer(&cluster, path, &with(body.clone(), json!({"exact": true}))).await;
-                assert_eq!(found, exact, "{body}");
-                assert_scores_alike(&found, expected, body);
+                assert!(has_todays_codebooks || found == exact, "{body}");
+                assert_scores_alike(&exact, expected, body);
+                assert_scores_alike(&exact, &found, body);
+                let [hits, exact] = [&found, &exact].map(|it| it["hits"].as_array().unwrap());
+                assert_eq!(hits.len(), exact.len(), "{body}");
+                found_of_exact += exact.iter().filter(|it| hits.iter().any(|hit| hit[0] == it[0])).count();
+                all_exact += exact.len();
+                approximate.push(found);
                 continue;
             }
             // The recorded counts lack the documents that `same_revision` left out.
@@ -114,6 +121,9 @@ async fn replay_holds(release: &str, has_todays_codebooks: bool) {
         }
         cluster.local.stop().await;
     }
+    let (first, second) = approximate.split_at(approximate.len() / 2);
+    assert!(first == second, "a restart changes no approximate answer");
+    assert!(100 * found_of_exact >= 95 * all_exact, "{found_of_exact} of {all_exact} exact hits");
 }
 
 /// A hit of both answers has the same revisions, fields and dense score. Without other stages, no rank scores worse.
