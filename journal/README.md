@@ -13,7 +13,8 @@ These are places to start:
 | Lost disks and voters | [Voter recovery](voter-recovery.md), [old disks](old-disks-without-a-witness.md), [lost histories](strays.md), [the fence](the-fence.md) |
 | Overload and failures | [Fair shares](fair-shares.md), [after a loss](after-a-loss.md), [the disk's reserve](a-reserve-for-todays-seals.md) |
 | The keyword stage | [Search](keyword-search.md), [sketches](keyword-sketches.md), [conditions](conditions-once.md), [the dearest searches](keyword-tail.md), [crowded conditions](crowded-conditions.md) |
-| The dense stage | [Cells, not graphs](cells-not-graphs.md), [one rule](one-dense-rule.md), [the table of cells](cell-table.md), [the roofline](dense-roofline.md) |
-| Writes and memory | [The cost of a write](cost-of-a-write.md), [a cheaper one](a-cheaper-write.md), [a guard that trusts](a-trusting-guard.md), [the heap](a-smaller-heap.md), [staying level](staying-level.md) |
+| The dense stage | [Cells, not graphs](cells-not-graphs.md), [one rule](one-dense-rule.md), [juries](dense-juries.md), [the table of cells](cell-table.md), [the roofline](dense-roofline.md) |
+| Writes and memory | [The cost of a write](cost-of-a-write.md), [a cheaper one](a-cheaper-write.md), [a guard that trusts](a-trusting-guard.md), [beside the scans](beside-the-scans.md), [the heap](a-smaller-heap.md), [staying level](staying-level.md) |
+| Research | [Checking a brief](checking-a-brief.md), [names](names-that-mean-their-case.md), [whole numbers](whole-numbers.md) |
 | Scale | [64 cores](lasting-on-64-cores.md), [splits](live-splits.md), [400 million documents](400-million.md) |
 | Testing | [Checks of 0.6.0](checks-of-0.6.0.md), [the simulation](simulation.md), [the outside check](outside-check.md), [changed tests](changed-tests.md), [checks of 0.5.0](checks-of-0.5.0.md), [those of 0.5.0](changed-tests-of-0.5.0.md), [bugs and their causes](bugs) |
