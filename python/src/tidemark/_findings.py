@@ -64,7 +64,7 @@ class Citation:
         always = {key: citation[key] for key in ("start", "end", "citation", "status", "id", "title")}
         quotation = Quotation.from_json(citation["quotation"]) if citation["quotation"] else None
         others = tuple(map(Quotation.from_json, citation.get("other_quotations", ())))
-        faults = {key: citation.get(key) for key in ("pin", "other_year")}
+        faults: dict[str, Any] = {key: citation.get(key) for key in ("pin", "other_year")}
         return cls(**always, quotation=quotation, other_quotations=others, **faults)
 
 
