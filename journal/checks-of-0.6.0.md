@@ -41,7 +41,7 @@ It noted that the erasure's test no longer has puts that arrive at a full disk. 
 | The outside check with `--clerks`, after the fixes to receipts | Seven runs, two with followers: 1.9 million checks, and no violation | e0dd9b31, 531ab785 |
 | A tester on the tutorial and about 1,000 drafts | No leak. An ellipsis or a bracket could hide a "not", and some quotations were skipped in silence | c1044fef |
 | That tester on the upgrade's runbook, three times, with a kill during `finish` | None of 3,161 writes and 2,166 searches failed, given one retry at the other gateway | c1044fef |
-| 500 seeds of `upgrades` | No broken promise, but 102, 186, 322, 334, 407 and 457 never recovered. Moved shards waited for the fence, which was mended afterwards | 41f8aab2 |
+| 500 seeds of `upgrades` | No broken promise, but 102, 186, 322, 334, 407 and 457 never recovered. Moved shards waited for the fence, which was mended afterwards. Those six pass at 6e586497, where their timing differs too | 41f8aab2 |
 | The last tester on settlements, lifted rules and forced recoveries | No loss. One stall is among the known issues. A rule that is lifted during its sweep binds no receipt, by design, which the page now says | c1044fef |
 
 [The first changes to tests](changed-tests-of-0.6.0.md#a-second-reading) had a second reader, who tightened 16, and found that three of the limits could be narrowed. Two further readers judged the later changes up to 7833211e, and found none wrong. These are weaker than they could be:
@@ -62,6 +62,7 @@ The replay of 0.5.0's holds had demanded that release's approximate lists, which
 - The reviewers' scripts on the present code, and the traces of `counts_slow_with_deletes` and `hold_leaks_memory`.
 - A tester for the speed work: word codes, the dense rule, the guard's trust, fair shares and routing.
 - A second reader for the replay of holds, the split's emptied child, and `segment/src/guard/trust.rs`. A cache that a search fills from a file without `verify_reads` would now hide damage.
+- On real processes: the 413 for a large batch of new words, which ended one shard in two runs before it, and the disk's smaller reserve at the full rate.
 - The cost of the fence and of import's tree, on a quiet machine.
 
 ## Leads
@@ -71,6 +72,7 @@ The replay of 0.5.0's holds had demanded that release's approximate lists, which
 - A child that is refilled from its parent after a second recovery inherits the lifts of its own old basis. That is from reading.
 - With a flood, the cluster answered fewer searches in all than before fair shares, in three of four pairs on a busy machine.
 - On tmpfs, the audit log's `fallocate` at each sync took 15% of a gateway.
+- The dense stage's recall for made-up details is 0.954 at the highest tolerance that an audit allows.
 - A released filing keeps 1.9 kB of memory for good, against 1.1 while it is withheld.
 - One note of 0.5.0 in 2,048 passes for a trace, and withholds its filing at the upgrade.
 - A counted name took 36 ms in place of 16 once initials were read, in one run of development builds.
