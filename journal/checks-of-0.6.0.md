@@ -54,7 +54,8 @@ It noted that the erasure's test no longer has puts that arrive at a full disk. 
 Three tests failed once voters [needed vouching](the-fence.md#two-holes-in-every-voter), and their set-ups were changed: `a_follower_needs_no_shard…`, `the_first_map_after_a_power_cut…` and `accept_loss_ends_backfills_refill`. A reader found them as strict.
 The dense test `seal_ever_more` makes 240 searches in place of 200, to meet its own guard against an empty run.
 The replay of 0.5.0's holds had demanded that release's approximate lists, which the new dense rule changes. It now demands the same scores, full lists, 95% of the exact hits, and equal answers after a restart. That is weaker, as the contract for older holds is.
-`stored_veils` raced the sweep that follows an upgrade. It failed once in CI, and then 60 times of 60 with ten copies side by side. It now waits for that sweep.
+`stored_veils` raced the sweep that follows an upgrade. It failed once in CI, and then 60 times of 60 with ten copies side by side. It now waits for that sweep, and for its own corrections to be applied before it lists filings.
+The outside check of an upgrade missed 52 searches beside the other steps of CI, at a load near 200, from before its first restart on. It keeps its limits and now runs alone, so it would still fail on a busy machine.
 
 ## Not done
 

@@ -220,6 +220,8 @@ async fn a_higher_revision_and_a_release_bring_back_each_filing_and_none_of_its_
     let corrected =
         |id: &String| Filing { id: id.clone(), revision: 3, text: "motion".into(), ..Filing::ranked(0) };
     cluster.load(&Vec::from_iter(newly_withheld().iter().map(corrected))).await;
+    // This waits for all three indexes. A filing is listed until the last has applied its correction.
+    stored.view(cluster, None).await;
     let still_withheld = &stored.withheld(cluster).await & &newly_withheld();
     stored.release(cluster, &still_withheld, &[]).await;
 
