@@ -17,7 +17,7 @@ timed() {
   "$@" &
   wait $! || verdict=FAILED
   echo "== $1 $verdict in $((SECONDS - began)) s, at a load of $(cut -d' ' -f1 /proc/loadavg 2>/dev/null)"
-  [[ $verdict == passed ]]
+  [[ $verdict == passed ]] || return 1
 }
 
 # With cores to spare, a group's steps run side by side, and each prints its output when it ends.
