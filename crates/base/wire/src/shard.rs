@@ -36,6 +36,8 @@ pub struct Guarded<C> {
     pub rules: Option<Level>,
     /// Whose time on the cores it counts as.
     pub stake: Stake,
+    /// Every level that a cluster can run at has it, so no shard that knows no walls can join one that has them.
+    pub scope: Scope,
     pub call: C,
 }
 

@@ -43,6 +43,8 @@ pub struct StoreConfig {
     /// One key in this many is in the sample that tells whether a search's matches are few enough to score them all.
     /// It changes answers, so every replica and every later release must have the same value.
     pub sampled_one_in: usize,
+    /// A wall that hides more than one row in this many joins a search's filter. No answer depends on it.
+    pub walled_one_in: usize,
     /// What the sorts, groups and facets under way may take together. It is part of the 3.5 GB that a shard is sized for.
     pub ordering_bytes: usize,
     /// Opening, training, building the table of cells and a step of a dense move may each use this many threads.
@@ -71,6 +73,7 @@ impl StoreConfig {
             min_projected_rows: 4096,
             scarce_documents: 16_384,
             sampled_one_in: 2048,
+            walled_one_in: 4,
             ordering_bytes: 1536 << 20,
             most_threads: 1,
             is_first_trainer: slots.start == 0,

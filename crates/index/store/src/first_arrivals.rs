@@ -36,7 +36,7 @@ impl Store {
     /// When `index` got the unsealed revisions of each of the documents that it now holds.
     pub fn first_arrivals(&self, index: Index, keys: &[DocKey]) -> Result<FirstArrivals, ReadError> {
         let at = self.applied();
-        self.with_view(View { at, seals: at }, |Reader { view, documents, .. }| {
+        self.whole().with_view(View { at, seals: at }, |Reader { view, documents, .. }| {
             let dates = |document: &Document, _| {
                 let sealed = document.sealed(&view.seals);
                 document.held(index, at[index]).map(|held| held.dates().filter(|it| it.0 > sealed).collect())

@@ -23,7 +23,7 @@ use crate::{
     projection::Projector,
     read::{Budget, LongTexts},
     stages::{Cards, Links},
-    view::RecentViews,
+    view::{RecentViews, Screens},
 };
 
 /// The file in a store's folder in which its shard lists the forced recoveries that it has passed. Without that, the
@@ -88,6 +88,7 @@ pub struct Store {
     /// Held through the tally's upkeep, so that a second caller does not repeat it.
     pub(crate) tally_upkeep: Mutex<()>,
     pub(crate) recent_views: RecentViews,
+    pub(crate) screens: Screens,
     pub(crate) long_texts: LongTexts,
     /// For sorts, groups and facets.
     pub(crate) orderings: Budget,
@@ -131,6 +132,7 @@ impl Store {
             projector: Projector::new(has_rows),
             tabler: Tabler::new(has_rows),
             recent_views: RecentViews::default(),
+            screens: Screens::default(),
             long_texts: LongTexts::default(),
             orderings: Budget::default(),
             links: Links::default(),

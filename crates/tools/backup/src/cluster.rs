@@ -335,7 +335,14 @@ fn addressed<C: ShardCall>(
         slots,
         vec![shard::encode(
             level,
-            &Guarded { history, fence: Commit::ZERO, rules: None, stake: Stake::CLUSTER, call },
+            &Guarded {
+                history,
+                fence: Commit::ZERO,
+                rules: None,
+                stake: Stake::CLUSTER,
+                scope: shard::Scope::Whole,
+                call,
+            },
         )],
     )
 }

@@ -11,7 +11,7 @@ use tidemark_core::{Commit, Commits, DocKey, Level, Partitioning, SlotRange, Sta
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
-    shard::{self, GapsWanted, Guarded, ShardCall},
+    shard::{self, GapsWanted, Guarded, Scope, ShardCall},
 };
 
 use super::{
@@ -190,11 +190,16 @@ impl<'a> Pin<'a> {
 
     fn encode<C: ShardCall>(&self, call: &C) -> Bytes {
         let newest = self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.newest).unwrap_or_default();
-        let fence =
+        let mut fence =
             self.passed.get().map_or(Commit::ZERO, |seen| seen.terms.fence.needed_for(self.at.keyword));
+        let scope = self.caller.map_or(Scope::Whole, |caller| caller.scope().clone());
+        if scope.wall().is_some() {
+            // A wall tests the keyword rows, whichever index is read.
+            fence = fence.max(self.at.keyword);
+        }
         let history = newest.map(|stamp| (stamp.commit, stamp.hash));
         let stake = self.caller.map_or(Stake::CLUSTER, Caller::stake);
-        shard::encode(self.rules, &Guarded { history, fence, rules: Some(self.rules), stake, call })
+        shard::encode(self.rules, &Guarded { history, fence, rules: Some(self.rules), stake, scope, call })
     }
 
     /// Hands the calls to the convoy, and waits for all their replies.

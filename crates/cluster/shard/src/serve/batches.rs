@@ -10,10 +10,10 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tidemark_core::{Level, Stake, View};
 use tidemark_env::{Batch, Kind, Lane, Unserved};
 use tidemark_rpc::{PartSender, Router};
-use tidemark_store::Store;
+use tidemark_store::Scoped;
 use tidemark_wire::{
     Call, Refusal,
-    shard::{self, Addressed, Guarded, Load, ReadError, SLICE_EVERY, ShardCall, Slice},
+    shard::{self, Addressed, Guarded, Load, ReadError, SLICE_EVERY, Scope, ShardCall, Slice},
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -33,14 +33,14 @@ const FULL_SLICE_BYTES: usize = 1 << 20;
 /// What a call runs with.
 #[derive(Clone, Copy)]
 pub(super) struct Job<'a> {
-    pub store: &'a Store,
+    pub store: Scoped<'a>,
     pub meter: &'a Meter,
     pub stop: &'a dyn Fn() -> bool,
 }
 
 impl Job<'_> {
     /// For work that is no step of a ranked search.
-    pub fn read<T>(self, read: impl FnOnce(&Store) -> T) -> T {
+    pub fn read<T>(self, read: impl FnOnce(Scoped<'_>) -> T) -> T {
         self.meter.time(Work::Read, || read(self.store))
     }
 }
@@ -153,8 +153,8 @@ async fn checked<C: ShardCall>(
     call: &[u8],
     needs: Needs<C>,
     deadline: Instant,
-) -> Result<(Stake, (C, Level)), Refusal> {
-    let Guarded::<C> { history, fence, rules, stake, call } = shard::decode(call)
+) -> Result<(Stake, (C, Level, Scope)), Refusal> {
+    let Guarded::<C> { history, fence, rules, stake, scope, call } = shard::decode(call)
         .ok_or_else(|| Refusal::Invalid(format!("a request for method {} is malformed", C::METHOD)))?;
     let rules = rules.unwrap_or(replica.store.level());
     if rules > Level::LAST || !rules.has_words_of(replica.store.level()) {
@@ -165,19 +165,19 @@ async fn checked<C: ShardCall>(
     replica.reach(needs.at, needs.seals.merge(history.map(|(commit, _)| *commit)), deadline).await?;
     match history.iter().find(|&(index, &(commit, hash))| replica.contradicts(index, commit, hash)) {
         Some((index, &(commit, _))) => Err(Refusal::Diverged { index, commit }),
-        None => Ok((stake, (call, rules))),
+        None => Ok((stake, (call, rules, scope))),
     }
 }
 
 fn job<C: ShardCall>(
     shard: &Shard,
     replica: &Replica,
-    (call, rules): (C, Level),
+    (call, rules, scope): (C, Level, Scope),
     run: Run<C>,
 ) -> impl FnOnce(&dyn Fn() -> bool) -> Result<Bytes, Refusal> + use<C> {
     let (store, meter) = (replica.store.clone(), shard.meter.clone());
     move |stop| {
-        let reply = rules.apply(|| run(&call, Job { store: &store, meter: &meter, stop }))?;
+        let reply = rules.apply(|| run(&call, Job { store: store.within(&scope), meter: &meter, stop }))?;
         Ok(shard::encode(Level::in_force(), &reply))
     }
 }

@@ -51,6 +51,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         |call| call.0.view,
         |call, job| job.read(|store| store.get_document(&call.0)),
     );
+    // A wall does not bind it: a receipt must know of every seal, and nothing of the reply goes to a caller.
     routes.add::<GetStandings>(
         Lookup,
         |call| call.view,
@@ -59,7 +60,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     routes.add::<CountWithheld>(
         Search,
         |call| call.view,
-        |call, job| job.read(|store| store.count_withheld(call, job.stop)),
+        |call, job| job.read(|store| store.unless_walled()?.count_withheld(call, job.stop)),
     );
     routes.add::<Missing>(
         Search,
@@ -69,18 +70,18 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     routes.add::<LackedDeletes>(
         Search,
         |call| call.view,
-        |call, job| job.read(|store| store.lacked_deletes(call, job.stop)),
+        |call, job| job.read(|store| store.unless_walled()?.lacked_deletes(call, job.stop)),
     );
     routes.add::<List>(Search, |call| call.view, |call, job| job.read(|store| store.list(call, job.stop)));
     routes.add::<ListRows>(
         Search,
         |call| call.view,
-        |call, job| job.read(|store| store.list_rows(call, job.stop)),
+        |call, job| job.read(|store| store.unless_walled()?.list_rows(call, job.stop)),
     );
     routes.add::<ListDoubts>(
         Search,
         |call| call.view,
-        |call, job| job.read(|store| store.list_doubts(call, job.stop)),
+        |call, job| job.read(|store| store.unless_walled()?.list_doubts(call, job.stop)),
     );
     routes.add::<Count>(
         Search,
@@ -105,7 +106,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     routes.add::<HoldCosts>(
         Search,
         |_| View { at: Commits::default(), seals: Commits::default() },
-        |call, job| job.read(|store| store.hold_costs(call, job.stop)),
+        |call, job| job.read(|store| store.unless_walled()?.hold_costs(call, job.stop)),
     );
     routes.add::<Read>(
         Search,
@@ -121,12 +122,12 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     routes.add::<Inventory>(
         Search,
         |call| only(call.index, call.at, None),
-        |call, job| job.read(|store| store.inventory(call, job.stop)),
+        |call, job| job.read(|store| store.unless_walled()?.inventory(call, job.stop)),
     );
     routes.add::<ExportPuts>(
         Search,
         |call| only(call.index, call.at, None),
-        |call, job| job.read(|store| store.export_puts(call, job.stop)),
+        |call, job| job.read(|store| store.unless_walled()?.export_puts(call, job.stop)),
     );
 }
 

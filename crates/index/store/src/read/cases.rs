@@ -14,7 +14,7 @@ use tidemark_text::{CaseName, Likeness, Query};
 
 use super::titles::Titles;
 use crate::{
-    Store,
+    Scoped, Store,
     formats::KeywordFormat,
     segment::Segment,
     view::{Halt, Reader, check},
@@ -88,7 +88,7 @@ struct Search<'a> {
     reply: LookedUp,
 }
 
-impl Store {
+impl Scoped<'_> {
     pub fn look_up(&self, request: &LookUp, stop: &dyn Fn() -> bool) -> Result<LookedUp, ReadError> {
         if request.name.as_ref().is_some_and(|name| name.words.len() > u32::BITS as usize) {
             return Err(ReadError::Invalid("the name has too many words".into()));

@@ -22,7 +22,7 @@ use super::{
     collapse::{Collapsed, Shares, each_group, groups_at_most},
 };
 use crate::{
-    Store,
+    Scoped, Store,
     formats::KeywordFormat,
     segment::Segment,
     view::{Halt, Reader, check},
@@ -46,7 +46,7 @@ type Page<'a> = Vec<(SortKey<'a>, DocKey)>;
 /// As [`Counted::groups`].
 type PageGroups = Vec<Option<(Group, bool)>>;
 
-impl Store {
+impl Scoped<'_> {
     /// Whether the keyword index holds an unsealed document that passes, even one that another index lacks.
     pub fn any_passes(
         &self,
@@ -131,7 +131,9 @@ impl Store {
             }))
         })?
     }
+}
 
+impl Store {
     /// The most values of one field, and the most groups, that a search has at hand.
     pub(super) fn lot(&self) -> usize {
         (self.config.ordering_bytes / LOTS_IN_BUDGET / GROUP_BYTES).max(1)

@@ -10,7 +10,7 @@ use tidemark_requests::{
 use tidemark_text::{Snippet, Snippets};
 
 use crate::{
-    Store,
+    Scoped, Store,
     formats::{IndexFormat, KeywordFormat},
     index::IndexStore,
     segment::{Location, Segment},
@@ -78,7 +78,8 @@ impl Reader<'_> {
         let eligible = |ordinal: Option<Ordinal>| {
             let describe = |version: &Version| (version.born(), version.put_version());
             let versions = table.lock(ordinal?).unsealed(&self.view).map(|version| version.map(describe));
-            Some((ordinal?, PerIndex::try_from_fn(|index| versions[index].ok_or(())).ok()?))
+            let versions = PerIndex::try_from_fn(|index| versions[index].ok_or(())).ok()?;
+            (!self.is_walled(ordinal?, Some(versions.keyword.0))).then_some((ordinal?, versions))
         };
         let eligible = Vec::from_iter(ordinals.into_iter().map(eligible));
         let rows = eligible.iter().flatten().map(|(ordinal, versions)| (*ordinal, versions.keyword.0));
@@ -125,7 +126,7 @@ fn likeliest(gathered: &Gathered, count: usize) -> Vec<DocKey> {
     keys
 }
 
-impl Store {
+impl Scoped<'_> {
     /// `lap` is as for [`Self::gather`]. The hits come after its last call.
     pub fn gather_hits(
         &self,
@@ -195,7 +196,9 @@ impl Store {
             Ok(DocumentReply { stamps: reader.stamps(), gaps: reader.oldest_gaps(request.gaps)?, document })
         })
     }
+}
 
+impl Store {
     pub fn standings(&self, request: &GetStandings) -> Result<Vec<Standing>, ReadError> {
         self.try_standings(request, &|| false)
     }
@@ -205,7 +208,7 @@ impl Store {
         request: &GetStandings,
         stop: &dyn Fn() -> bool,
     ) -> Result<Vec<Standing>, ReadError> {
-        self.with_view(request.view, |Reader { view, documents, .. }| {
+        self.whole().with_view(request.view, |Reader { view, documents, .. }| {
             let standing = |document: &Document, _| {
                 let held = PerIndex::from_fn(|index| document.held(index, view.at[index]));
                 Standing {
@@ -228,7 +231,9 @@ impl Store {
             request.keys.iter().map(look_up).collect()
         })
     }
+}
 
+impl Scoped<'_> {
     /// Answers for the first keys only, at least one, if their content is large.
     pub fn read(&self, request: &Read, stop: &dyn Fn() -> bool) -> Result<ReadReply, ReadError> {
         let seals = request.seals.map(|mut seals| {
@@ -264,11 +269,30 @@ impl Store {
     ) -> Result<ReadReply, ReadError> {
         let pinned = Pinned::new(store, request.at)?;
         check_seals()?;
+        let text_at = if F::INDEX == Index::Keyword { request.at } else { request.text_at };
+        let screened = |wall| {
+            let keyword = Pinned::new(&self.keyword, text_at)?;
+            Ok::<_, ReadError>((self.screen(wall, &keyword.snapshot.segments)?, keyword))
+        };
+        let screened = self.scope.wall().map(screened).transpose()?;
+        // A vector has no fields, so it passes only if the keyword row does.
+        let is_walled = |key: DocKey| {
+            let Some((screen, keyword)) = &screened else { return false };
+            let ordinal = self.documents.table.find_all([key].into_iter())[0];
+            ordinal.zip(seals).is_none_or(|(ordinal, seals)| {
+                let view = View { at: Commits { keyword: text_at, ..seals }, seals };
+                let born = self.documents.table.sight(ordinal, &view).born.keyword;
+                screen.hides(&keyword.snapshot.segments, ordinal, born)
+            })
+        };
         let mut bytes = 0;
         let documents = request.keys.iter().map_while(|&key| {
             let held = (bytes < READ_REPLY_BYTES).then(|| {
                 check(stop)?;
-                self.read_one(&pinned, key, request, seals.as_ref())
+                match is_walled(key) {
+                    true => Ok(Held::default()),
+                    false => self.read_one(&pinned, key, request, seals.as_ref()),
+                }
             })?;
             bytes += match held.as_ref().map(|held| &held.content) {
                 Ok(Some(Content::Keyword { text, fields })) => text.len() + fields.len(),
@@ -280,6 +304,9 @@ impl Store {
         });
         let documents: Result<Vec<Held>, Halt> = documents.collect();
         store.snapshot().check_readable(request.at)?;
+        if screened.is_some() {
+            self.keyword.snapshot().check_readable(text_at)?;
+        }
         check_seals()?;
         Ok(ReadReply { stamp: pinned.stamp, documents: documents? })
     }

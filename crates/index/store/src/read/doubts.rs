@@ -18,7 +18,7 @@ impl Store {
         request: &ListDoubts,
         stop: &dyn Fn() -> bool,
     ) -> Result<Vec<InDoubt>, ReadError> {
-        self.with_view(request.view, |reader| {
+        self.whole().with_view(request.view, |reader| {
             let (table, limit) = (&self.documents.table, request.limit as usize);
             let ordinals: Vec<_> = match &request.keys {
                 Some(keys) => keys.iter().filter_map(|&key| table.find(key)).collect(),
@@ -64,7 +64,7 @@ impl Store {
         &CountWithheld { view, cut, most_ids }: &CountWithheld,
         stop: &dyn Fn() -> bool,
     ) -> Result<WithheldCount, ReadError> {
-        self.with_view(view, |reader| {
+        self.whole().with_view(view, |reader| {
             let (table, mut count) = (&self.documents.table, WithheldCount::default());
             let retentions =
                 PerIndex::from_fn(|index| with_index!(reader, index, |pinned| &pinned.snapshot.retention));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidemark_core::{Timestamp, View, record::Delete};
 use tidemark_requests::{LackedDeletes, Missing, MissingDocument, ReadError};
 
-use crate::{Store, view::Halt};
+use crate::{Scoped, Store, view::Halt};
 
 /// A few milliseconds of work.
 const GAPS_BETWEEN_CHECKS: u32 = 1 << 13;
@@ -16,7 +16,7 @@ impl Store {
         request: &LackedDeletes,
         stop: &dyn Fn() -> bool,
     ) -> Result<Vec<Delete>, ReadError> {
-        self.with_view(request.view, |reader| {
+        self.whole().with_view(request.view, |reader| {
             let View { seals, .. } = reader.view;
             let mut deletes = BTreeMap::new();
             let mut visited = 0_u32;
@@ -40,7 +40,9 @@ impl Store {
             Ok(deletes.into_iter().map(|(key, revision)| Delete { key, revision }).collect())
         })
     }
+}
 
+impl Scoped<'_> {
     pub fn missing(&self, request: &Missing) -> Result<Vec<MissingDocument>, ReadError> {
         self.try_missing(request, &|| false)
     }
@@ -61,9 +63,11 @@ impl Store {
                 if is_stopped {
                     return Some(Timestamp(-1));
                 }
+                let is_walled = reader.is_document_walled(ordinal);
                 let document = self.documents.table.lock(ordinal);
                 let place = (since, document.key);
-                if request.after < Some(place)
+                if !is_walled
+                    && request.after < Some(place)
                     && document.missing_since(request.index, &reader.view) == Some(since)
                 {
                     page.insert(place, (ordinal, reader.is_waived(&document, request.index, request.waiver)));

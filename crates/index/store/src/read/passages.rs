@@ -9,7 +9,7 @@ use tidemark_keyword::{KeywordSegment, Probe};
 use tidemark_requests::{Describe, Facts, Passages, ReadError, ReadPassages};
 use tidemark_segment::Stopped;
 
-use crate::{Store, segment::Location, view::check};
+use crate::{Scoped, segment::Location, view::check};
 
 const BLOCK_WORDS: u32 = 16;
 const PASSAGE_BLOCKS: usize = 4;
@@ -20,7 +20,7 @@ const FILINGS_AT_ONCE: usize = 32;
 /// Bounds the memory of the leads that are followed together.
 const POSITIONS_AT_ONCE: usize = 1 << 18;
 
-impl Store {
+impl Scoped<'_> {
     pub fn describe(
         &self,
         request: &Describe,

@@ -3,9 +3,9 @@
 use tidemark_core::View;
 use tidemark_requests::{Prepare, Prepared, ReadError};
 
-use crate::{Store, view::check};
+use crate::{Scoped, Store, view::check};
 
-impl Store {
+impl Scoped<'_> {
     pub fn prepare(&self, request: &Prepare, stop: &dyn Fn() -> bool) -> Result<Prepared, ReadError> {
         self.with_view(View { at: request.at, seals: request.at }, |reader| {
             let (commit, segments) = (request.at.keyword, &reader.keyword.snapshot.segments);
@@ -24,7 +24,9 @@ impl Store {
             })
         })
     }
+}
 
+impl Store {
     /// Returns whether there was anything to do.
     pub(crate) fn maintain_tally(&self) -> bool {
         let Some(_turn) = self.tally_upkeep.try_lock() else { return false };

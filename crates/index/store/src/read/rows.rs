@@ -56,7 +56,7 @@ impl<'a> Filters<'a> {
 
 impl Store {
     pub fn list_rows(&self, request: &ListRows, stop: &dyn Fn() -> bool) -> Result<ListedRows, ReadError> {
-        self.with_view(request.view, |reader| {
+        self.whole().with_view(request.view, |reader| {
             let limit = request.limit as usize;
             let (keys, filters) =
                 (reader.next_keys(request.after, limit, stop)?, Filters::new(&request.filters));

@@ -1,6 +1,6 @@
 //! Which documents a stage may collect.
 //!
-//! A stage runs once for each [`Pass`], and asks it about each row that scores well. Seals, lag and a search's
+//! A stage runs once for each [`Pass`], and asks it about each row that scores well. Seals, walls, lag and a search's
 //! [`Needs`] are all decided here. There is one pass, unless an index holds next to nothing (see `scarce`).
 
 use std::sync::Arc;
@@ -99,7 +99,7 @@ impl<'a> Eligibility<'a> {
 pub enum Verdict {
     /// The stage's own version is sealed.
     Sealed,
-    /// It is for another pass, or has no keyword row to test.
+    /// It is for another pass, is behind the caller's wall, or has no keyword row to test.
     Passed,
     Taken(Taken),
 }
@@ -133,6 +133,11 @@ pub struct Pass<'a, F> {
 }
 
 impl<F: IndexFormat> Pass<'_, F> {
+    /// Whether the search itself has a filter or required words. A wall is neither, even if it has joined the filter.
+    pub fn has_conditions(&self) -> bool {
+        self.has_conditions
+    }
+
     /// By segment, the only rows that the pass can take, if they are few.
     pub fn rows(&self) -> Option<&[FixedBitSet]> {
         self.rows.as_deref()
@@ -172,7 +177,10 @@ impl<F: IndexFormat> Pass<'_, F> {
             return Verdict::Sealed;
         }
         let born = self.reader.usable(ordinal, &document, view, self.needs);
-        if self.kind.takes(&born) && (!self.has_conditions || document.born.keyword.is_some()) {
+        if self.kind.takes(&born)
+            && (!self.has_conditions || document.born.keyword.is_some())
+            && !self.reader.is_walled(ordinal, document.born.keyword)
+        {
             Verdict::Taken(Taken { key, ordinal, born })
         } else {
             Verdict::Passed

@@ -53,7 +53,8 @@ impl Reader<'_> {
                 Arc::new(PerIndex::from_fn(|index| self.find_oldest(index, wanted.waivers[index], count)))
             });
         let describe = |&(since, ordinal)| {
-            Ok(Gap { since, id: wanted.with_ids.then(|| self.id(ordinal)).transpose()?.map(Into::into) })
+            let is_named = wanted.with_ids && !self.is_document_walled(ordinal);
+            Ok(Gap { since, id: is_named.then(|| self.id(ordinal)).transpose()?.map(Into::into) })
         };
         PerIndex::try_from_fn(|index| oldest[index].iter().map(describe).collect())
     }

@@ -12,6 +12,7 @@ mod needs;
 mod scarce;
 mod selection;
 mod since;
+mod walls;
 
 use std::sync::Arc;
 
@@ -24,9 +25,10 @@ use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
 use tidemark_requests::ReadError;
 use tidemark_segment::Stopped;
 use tidemark_vector::{DenseSegment, TokenSegment};
+pub use walls::{Screen, Screens};
 
 use crate::{
-    Store,
+    Scoped, Store,
     documents::Documents,
     formats::{IndexFormat, KeywordFormat},
     index::{IndexStore, Snapshot},
@@ -101,6 +103,8 @@ pub struct Reader<'a> {
     pub keyword: Pinned<KeywordFormat>,
     pub dense: Pinned<DenseSegment>,
     pub token: Pinned<TokenSegment>,
+    /// What the caller's wall hides, if there is one.
+    screen: Option<Arc<Screen>>,
 }
 
 impl Reader<'_> {
@@ -120,7 +124,7 @@ impl Reader<'_> {
     }
 }
 
-impl Store {
+impl Scoped<'_> {
     /// As [`Self::with_view`], but [trusting](tidemark_segment::Guard::trusting) if the job `is_short`. A long one would too
     /// often have to be run again.
     pub(crate) fn with_trusted_view<T>(
@@ -141,18 +145,24 @@ impl Store {
         answer: impl FnOnce(&Reader<'_>) -> Result<T, Halt>,
     ) -> Result<T, ReadError> {
         let view = View { at: view.at, seals: view.seals.merge(view.at) };
-        let reader = Reader {
+        let mut reader = Reader {
             view,
             documents: &self.documents,
             store: self,
             keyword: Pinned::new(&self.keyword, view.at.keyword)?,
             dense: Pinned::new(&self.dense, view.at.dense)?,
             token: Pinned::new(&self.token, view.at.token)?,
+            screen: None,
         };
         for index in Index::ALL {
             with_index!(self, index, |store| store.check_seals(view.seals[index]))?;
         }
-        let answer = self.answer(|| Ok(answer(&reader)))?;
+        let answer = self.answer(|| {
+            if let Some(wall) = self.scope.wall() {
+                reader.screen = Some(self.screen(wall, &reader.keyword.snapshot.segments)?);
+            }
+            Ok(answer(&reader))
+        })?;
         for index in Index::ALL {
             with_index!(self, index, |store| store.snapshot().check_readable(view.at[index]))?;
         }

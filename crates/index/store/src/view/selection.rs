@@ -182,8 +182,9 @@ impl Reader<'_> {
     ) -> Result<Vec<FixedBitSet>, Stopped> {
         let segments = &self.keyword.snapshot.segments;
         let mut passing = Vec::with_capacity(segments.len());
-        for (segment, mut rows) in segments.iter().zip(held) {
+        for (place, (segment, mut rows)) in segments.iter().zip(held).enumerate() {
             check(stop)?;
+            self.remove_walled(place, &mut rows);
             if !selection.filter.0.is_empty() && !rows.is_clear() {
                 rows &= segment.format.fields.matcher(&selection.filter, stop)?.rows();
             }
@@ -276,7 +277,8 @@ impl Reader<'_> {
         let table = &self.documents.table;
         let version = |ordinal| {
             let born = table.sight(ordinal, &self.view).born;
-            Some((ordinal, born.keyword?)).filter(|_| born.values().all(Option::is_some))
+            let is_shown = born.values().all(Option::is_some) && !self.is_walled(ordinal, born.keyword);
+            Some((ordinal, born.keyword?)).filter(|_| is_shown)
         };
         let versions = Vec::from_iter(table.find_all(keys).into_iter().map(|ordinal| version(ordinal?)));
         let known = Vec::from_iter(versions.iter().flatten().copied());
@@ -284,10 +286,10 @@ impl Reader<'_> {
         versions.into_iter().map(|version| version.and_then(|_| locations.next()?)).collect()
     }
 
-    /// For a document that the keyword index holds: its key, and which indexes lack it. Nothing, if it is sealed.
+    /// For a document that the keyword index holds: its key, and which indexes lack it. Nothing, if it is sealed or walled.
     pub fn standing(&self, ordinal: Ordinal, same_revision: bool) -> Option<(DocKey, PerIndex<bool>)> {
         let document = self.documents.table.sight(ordinal, &self.view);
-        document.born.keyword?;
+        document.born.keyword.filter(|&born| !self.is_walled(ordinal, Some(born)))?;
         let needs = Needs { same_revision, real_tokens: false };
         Some((document.key, self.usable(ordinal, &document, &self.view, needs).map(Option::is_none)))
     }

@@ -1,0 +1,225 @@
+//! Which keyword rows a caller's wall hides.
+//!
+//! A row's fields never change, so a wall is put to each segment once, and the result is kept for the caller's later reads.
+//! To such a caller, a document is unknown unless the view has an unsealed keyword row of it that is not hidden.
+//!
+//! The stages meet documents by their ordinals, and finding a row takes two cache misses. So the ordinals of hidden rows
+//! are kept too, as **suspects**, and only those are looked up. Most walls hide little, and then cost a search one bit for
+//! each document that scores well.
+
+use std::{
+    borrow::Cow,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tidemark_core::{Commit, Filter};
+use tidemark_fields::Sought;
+use tidemark_requests::{Gather, ReadError, Wall};
+use tidemark_segment::{Stopped, verify_reads};
+
+use super::Reader;
+use crate::{
+    Store,
+    formats::KeywordFormat,
+    segment::{self, Location, Segment},
+    table::Ordinal,
+};
+
+/// A wall takes one to three bits a row, so this keeps over a hundred for a shard of three million filings.
+const KEPT_BYTES: usize = 128 << 20;
+
+type Segments = [Arc<Segment<KeywordFormat>>];
+
+/// The screens that were used last.
+#[derive(Default)]
+pub struct Screens(Mutex<Kept>);
+
+#[derive(Default)]
+struct Kept {
+    /// Each with the number of its last use.
+    screens: HashMap<Wall, (Arc<Screen>, u64)>,
+    uses: u64,
+    bytes: usize,
+}
+
+/// A wall, put to one list of keyword segments. It keeps none of them alive.
+pub struct Screen {
+    filter: Arc<Filter>,
+    segments: Weak<Segments>,
+    hidden: Vec<Arc<Hidden>>,
+    /// Nothing, if the wall hides too much for them to spare any work.
+    suspects: Option<Arc<Suspects>>,
+    bytes: usize,
+}
+
+/// One segment's hidden rows, dead ones too.
+struct Hidden {
+    segment: Weak<Segment<KeywordFormat>>,
+    rows: FixedBitSet,
+    count: usize,
+}
+
+/// Includes the ordinal of every hidden row. A wall's screens share it, and bits are only ever set. Ordinals past its end wrap.
+struct Suspects(Box<[AtomicU64]>);
+
+impl Suspects {
+    fn with_room(ordinals: usize) -> Self {
+        Self((0..ordinals.div_ceil(64).next_power_of_two()).map(|_| AtomicU64::new(0)).collect())
+    }
+
+    #[inline]
+    fn bit(&self, Ordinal(ordinal): Ordinal) -> (&AtomicU64, u64) {
+        (&self.0[(ordinal as usize / 64) & (self.0.len() - 1)], 1 << (ordinal % 64))
+    }
+
+    #[inline]
+    fn contains(&self, ordinal: Ordinal) -> bool {
+        let (word, bit) = self.bit(ordinal);
+        word.load(Relaxed) & bit != 0
+    }
+
+    fn insert(&self, ordinal: Ordinal) {
+        let (word, bit) = self.bit(ordinal);
+        word.fetch_or(bit, Relaxed);
+    }
+}
+
+impl Screens {
+    fn last(&self, wall: &Wall) -> Option<Arc<Screen>> {
+        let kept = &mut *self.0.lock();
+        let (screen, used) = kept.screens.get_mut(wall)?;
+        kept.uses += 1;
+        *used = kept.uses;
+        Some(screen.clone())
+    }
+
+    fn keep(&self, wall: &Wall, screen: Arc<Screen>) {
+        let kept = &mut *self.0.lock();
+        kept.uses += 1;
+        kept.bytes += screen.bytes;
+        let mut gone = kept.screens.insert(wall.detached(), (screen, kept.uses));
+        loop {
+            kept.bytes -= gone.map_or(0, |(screen, _)| screen.bytes);
+            if kept.bytes <= KEPT_BYTES {
+                return;
+            }
+            let idlest = kept.screens.iter().min_by_key(|(_, (_, used))| used).map(|(wall, _)| wall.clone());
+            gone = idlest.and_then(|wall| kept.screens.remove(&wall));
+        }
+    }
+}
+
+impl Store {
+    /// No lock is held while a screen is made, so reads that come together may each make it.
+    pub(crate) fn screen(&self, wall: &Wall, segments: &Arc<Segments>) -> Result<Arc<Screen>, ReadError> {
+        let last = self.screens.last(wall);
+        let filter = match last {
+            Some(last) if std::ptr::addr_eq(last.segments.as_ptr(), Arc::as_ptr(segments)) => {
+                return Ok(last);
+            }
+            Some(ref last) => last.filter.clone(),
+            None => {
+                Arc::new(wall.filter().ok_or_else(|| ReadError::Invalid("the wall is malformed".into()))?)
+            }
+        };
+        let known = last.as_ref().map_or(&[][..], |last| &last.hidden);
+        let find = |segment| known.iter().find(|it| it.segment.as_ptr() == Arc::as_ptr(segment));
+        let sought = Sought::new(&filter, &|| false);
+        let hidden = segments.iter().map(|segment| match find(segment) {
+            Some(known) => Ok(known.clone()),
+            None => Hidden::of(segment, &sought).map(Arc::new),
+        });
+        let hidden = hidden.collect::<Result<Vec<_>, Stopped>>().map_err(|_| ReadError::Stopped)?;
+        verify_reads();
+
+        let rows: usize = segments.iter().map(|it| it.rows() as usize).sum();
+        let hides_little =
+            hidden.iter().map(|it| it.count).sum::<usize>() * self.config.walled_one_in <= rows;
+        let suspects = hides_little.then(|| {
+            let ordinals = self.documents.table.length() as usize;
+            let shared = last.as_ref().and_then(|last| last.suspects.clone());
+            let shared = shared.filter(|it| 64 * it.0.len() >= ordinals);
+            let new = segments.iter().zip(&hidden).filter(|it| shared.is_none() || find(it.0).is_none());
+            let suspects = shared.clone().unwrap_or_else(|| Arc::new(Suspects::with_room(ordinals)));
+            for (segment, hidden) in new {
+                hidden.rows.ones().for_each(|row| suspects.insert(segment.ordinal(row as u32)));
+            }
+            suspects
+        });
+        let bytes = 8 * wall.as_bytes().len()
+            + hidden.iter().map(|it| size_of::<Hidden>() + it.rows.len() / 8).sum::<usize>()
+            + suspects.as_ref().map_or(0, |it| size_of_val(&*it.0))
+            + size_of::<Screen>();
+        let screen =
+            Screen { filter: filter.clone(), segments: Arc::downgrade(segments), hidden, suspects, bytes };
+        let screen = Arc::new(screen);
+        self.screens.keep(wall, screen.clone());
+        Ok(screen)
+    }
+}
+
+impl Hidden {
+    fn of(segment: &Arc<Segment<KeywordFormat>>, wall: &Sought<'_>) -> Result<Self, Stopped> {
+        let mut rows = FixedBitSet::with_capacity(segment.rows() as usize);
+        rows.insert_range(..);
+        rows.difference_with(&segment.format.fields.matcher_of(wall)?.rows());
+        let count = rows.count_ones(..);
+        let rows = if count == 0 { FixedBitSet::new() } else { rows };
+        Ok(Self { segment: Arc::downgrade(segment), rows, count })
+    }
+}
+
+impl Screen {
+    pub fn hides_row(&self, Location { segment, row }: Location) -> bool {
+        self.hidden[segment].rows.contains(row as usize)
+    }
+
+    /// `born` is the birth of the document's unsealed keyword row in the view, if it has one.
+    #[inline]
+    pub fn hides(&self, segments: &Segments, ordinal: Ordinal, born: Option<Commit>) -> bool {
+        let Some(born) = born else { return true };
+        self.suspects.as_ref().is_none_or(|suspects| suspects.contains(ordinal))
+            && segment::locate(segments, ordinal, born).is_none_or(|location| self.hides_row(location))
+    }
+}
+
+impl Reader<'_> {
+    /// As [`Screen::hides`].
+    #[inline]
+    pub fn is_walled(&self, ordinal: Ordinal, born: Option<Commit>) -> bool {
+        self.screen.as_ref().is_some_and(|it| it.hides(&self.keyword.snapshot.segments, ordinal, born))
+    }
+
+    /// The same for a document that has yet to be looked up.
+    pub fn is_document_walled(&self, ordinal: Ordinal) -> bool {
+        self.screen.is_some()
+            && self.is_walled(ordinal, self.documents.table.sight(ordinal, &self.view).born.keyword)
+    }
+
+    #[inline]
+    pub fn is_row_walled(&self, location: Location) -> bool {
+        self.screen.as_ref().is_some_and(|screen| screen.hides_row(location))
+    }
+
+    /// Takes the hidden ones out of some rows of a keyword segment.
+    pub fn remove_walled(&self, segment: usize, rows: &mut FixedBitSet) {
+        if let Some(screen) = &self.screen {
+            rows.difference_with(&screen.hidden[segment].rows);
+        }
+    }
+
+    /// Adds a wall that hides much to the search's filter, so that the stages pass over its rows in bulk. That changes no answer.
+    pub fn narrowed<'r>(&self, request: &'r Gather) -> Cow<'r, Gather> {
+        let Some(screen) = self.screen.as_ref().filter(|it| it.suspects.is_none()) else {
+            return Cow::Borrowed(request);
+        };
+        let both = request.filter.0.iter().chain(&screen.filter.0).cloned();
+        Cow::Owned(Gather { filter: Arc::new(Filter(both.collect())), ..request.clone() })
+    }
+}
