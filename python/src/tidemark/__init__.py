@@ -3,7 +3,7 @@
 from ._async import AsyncClient, AsyncWriter
 from ._errors import ApiError, NotSaved, TidemarkError, TooStale, Unreachable, Withheld
 from ._findings import Citation, Quotation, QuotedSource, Unchecked
-from ._requests import Delete, Op, Put, Query
+from ._requests import Delete, Op, Patch, Put, Query
 from ._results import (
     Checked,
     Document,
@@ -41,6 +41,7 @@ __all__ = [
     "OpenedReceipt",
     "Page",
     "Passage",
+    "Patch",
     "Put",
     "Query",
     "Quotation",

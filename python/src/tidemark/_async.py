@@ -41,6 +41,7 @@ class AsyncClient(BaseClient[AsyncConnections]):
     document = _awaited(Calls.document)
     read = _awaited(Calls.read)
     write = _awaited(Calls.write)
+    patch = _awaited(Calls.patch)
     remove_writer = _awaited(Calls.remove_writer)
     missing = _awaited(Calls.missing)
     waive = _awaited(Calls.waive)

@@ -18,8 +18,8 @@ import httpx
 from ._connections import Outcome
 from ._errors import ApiError, TidemarkError, TooStale, Unreachable, Withheld
 from ._landing import Landing
-from ._requests import Op, Put, Query, encode, encode_op, encode_write, several
-from ._results import Checked, Document, Held, Hold, Json, OpenedReceipt, Page, Saved
+from ._requests import Op, Patch, Put, Query, encode, encode_op, encode_patch, encode_write, several
+from ._results import Checked, Document, Held, Hold, Json, OpenedReceipt, Page, Saved, WithheldPut
 from ._session import Commits, Index
 from ._stamps import Stamps
 
@@ -39,6 +39,10 @@ READ_SECONDS = 11.0
 SAVE_SECONDS = 4.0
 # A gateway's limit on the filings of one settlement.
 SETTLED_AT_ONCE = 200
+# Most opinions' texts then fit a gateway's limit, and few batches meet another writer's change.
+PATCHED_AT_ONCE = 1000
+FIRST_PAUSE_SECONDS = 0.05
+LONGEST_PAUSE_SECONDS = 2.0
 
 
 def path_part(text: str) -> str:
@@ -251,6 +255,45 @@ class Calls:
         if saved.withheld:
             raise Withheld(list(saved.withheld))
         return saved
+
+    def patch(self, patches: Iterable[Patch], *, patience: float = 300.0) -> Call[None]:
+        """Saves any number of patches, in order. After an error, the earlier batches stay saved."""
+        ops = [encode_patch(patch) for patch in patches]
+        given, start, size = time.monotonic(), 0, PATCHED_AT_ONCE
+        withheld: list[WithheldPut] = []
+        while batch := ops[start : start + size]:
+            try:
+                withheld += (yield from self._patch_batch(batch, given, patience)).withheld
+                start += len(batch)
+            except TidemarkError as error:
+                if not (isinstance(error, ApiError) and error.status == 413 and len(batch) > 1):
+                    error.add_note(f"the first {start} patches are saved, and ops[0] is the next")
+                    raise
+                size = len(batch) // 2
+        if withheld:
+            raise Withheld(withheld)
+
+    def _patch_batch(self, batch: list[bytes], given: float, patience: float) -> Call[Saved]:
+        """Takes a new stamp when another writer has come between, unless an attempt may have been saved."""
+        give_up, pause = time.monotonic() + patience, FIRST_PAUSE_SECONDS
+        stamp, is_in_doubt = None, False
+        while True:
+            try:
+                stamp = stamp or (yield from self.take_stamp("keyword", given))
+                return (yield from self.write_encoded("keyword", batch, stamp=stamp))
+            except TidemarkError as error:
+                is_overtaken = isinstance(error, ApiError) and error.code == "needs_stamp"
+                if is_overtaken and is_in_doubt:
+                    error.add_note("an earlier attempt may have been saved before that change")
+                    raise
+                if not (is_overtaken or error.transient) or time.monotonic() >= give_up:
+                    raise
+                is_in_doubt |= stamp is not None and _may_have_acted(error)
+                asked = error.retry_after if isinstance(error, ApiError) else None
+                yield max(asked or 0.0, pause) * random.uniform(1.0, 1.5)
+                pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+                if is_overtaken:
+                    stamp, given = None, time.monotonic()
 
     def take_stamp(self, index: Index, given: float) -> Call[int]:
         """A stamp for puts that the caller gave at that time, by the monotonic clock."""

@@ -16,7 +16,7 @@ from datetime import datetime
 from itertools import groupby, islice, takewhile
 from typing import Any
 
-from ._calls import Call, Calls
+from ._calls import FIRST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS, Call, Calls
 from ._errors import ApiError, NotSaved, TidemarkError, Withheld
 from ._line import Entry, Line, Place, Queued, is_sound_put
 from ._requests import Delete, Op, Put, encode_op
@@ -26,8 +26,6 @@ from ._session import Index
 # Half of a gateway's limit on ops, and an eighth of that on bytes. Larger batches save little.
 BATCH_OPS = 5000
 BATCH_BYTES = 8 << 20
-FIRST_PAUSE_SECONDS = 0.05
-LONGEST_PAUSE_SECONDS = 2.0
 # Two machines' clocks are taken to differ in rate by less than this.
 DRIFT = 0.001
 # A larger lead may only show that the last answer was slow, so it is measured again.

@@ -38,6 +38,17 @@ class Delete:
 Op = Put | Delete
 
 
+@dataclass(frozen=True, slots=True)
+class Patch:
+    """Changes some fields of a revision that the keyword index shows. `Client.patch` sends it."""
+
+    id: str
+    revision: int
+    _: KW_ONLY
+    set: Mapping[str, Any] | None = None
+    unset: Iterable[str] = ()
+
+
 class Query(TypedDict, total=False):
     """The options of a search."""
 
@@ -116,7 +127,14 @@ def encode(body: Mapping[str, Any]) -> bytes:
     return _ENCODER.encode(present).encode()
 
 
+def encode_patch(patch: Patch) -> bytes:
+    change = {"set": patch.set, "unset": several("unset", patch.unset) or None}
+    return encode({"op": "patch", "id": patch.id, "revision": patch.revision, **change})
+
+
 def encode_op(op: Op) -> bytes:
+    if isinstance(op, Patch):
+        raise TypeError(f"the Patch of {op.id!r} needs its own stamp, so send it with Client.patch")
     if isinstance(op, Delete):
         return encode({"op": "delete", "id": op.id, "revision": op.revision})
     content = {"text": op.text, "fields": op.fields, "vector": op.vector, "tokens": op.tokens}

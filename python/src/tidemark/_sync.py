@@ -37,6 +37,7 @@ class Client(BaseClient[Connections]):
     document = _blocking(Calls.document)
     read = _blocking(Calls.read)
     write = _blocking(Calls.write)
+    patch = _blocking(Calls.patch)
     remove_writer = _blocking(Calls.remove_writer)
     missing = _blocking(Calls.missing)
     waive = _blocking(Calls.waive)

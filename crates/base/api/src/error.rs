@@ -18,8 +18,10 @@ pub enum ErrorCode {
     NotFound,
     /// `at` or `cursor` is older than `session`.
     SessionAhead,
-    /// A put without `stamp` has other content than the index holds under its revision.
+    /// A put without `stamp` has other content than the index holds under its revision, or a patch has no recent `stamp`.
     NeedsStamp,
+    /// The keyword index does not show the revision that a patch names.
+    RevisionDiffers,
     /// The commit is no longer kept.
     ViewExpired,
     IndexLagging,
@@ -39,7 +41,7 @@ impl ErrorCode {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::SessionAhead | Self::NeedsStamp => 409,
+            Self::SessionAhead | Self::NeedsStamp | Self::RevisionDiffers => 409,
             Self::ViewExpired => 410,
             Self::TooLarge => 413,
             Self::IndexLagging | Self::Overloaded | Self::HoldBudget => 429,

@@ -45,9 +45,11 @@ impl PartialEq for Fields {
 pub enum OpKind {
     Put,
     Delete,
+    /// Changes some fields of a revision that the keyword index shows. Its batch needs `stamp`.
+    Patch,
 }
 
-/// A put, with the content that its index takes, or a delete, with none.
+/// A put, with the content that its index takes, a delete, with none, or a patch, with `set` or `unset`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an op: an object with `op`, `id` and `revision`")]
 pub struct Op {
@@ -68,15 +70,35 @@ pub struct Op {
     /// For the token index.
     #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::vector::serialize_to_store")]
     pub tokens: Option<Tokens>,
+    /// The fields that a patch adds or replaces.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub set: Option<Fields>,
+    /// The names of the fields that a patch removes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unset: Option<Vec<String>>,
 }
 
 impl Op {
     fn bare(op: OpKind, id: String, revision: Revision) -> Self {
-        Self { op, id, revision, text: None, fields: None, vector: None, tokens: None }
+        Self {
+            op,
+            id,
+            revision,
+            text: None,
+            fields: None,
+            vector: None,
+            tokens: None,
+            set: None,
+            unset: None,
+        }
     }
 
     pub fn delete(id: impl Into<String>, revision: Revision) -> Self {
         Self::bare(OpKind::Delete, id.into(), revision)
+    }
+
+    pub fn patch(id: impl Into<String>, revision: Revision, set: Fields, unset: Vec<String>) -> Self {
+        Self { set: Some(set), unset: Some(unset), ..Self::bare(OpKind::Patch, id.into(), revision) }
     }
 
     pub fn put_text(
@@ -144,8 +166,9 @@ pub struct WriteRequest {
 }
 
 impl WriteRequest {
+    /// A patch is saved as a put, and counts as one.
     pub fn has_puts(&self) -> bool {
-        self.ops.iter().any(|op| op.op == OpKind::Put)
+        self.ops.iter().any(|op| op.op != OpKind::Delete)
     }
 
     pub fn landing(&self) -> Landing {

@@ -119,6 +119,12 @@ pub fn fields_of(content: &[u8]) -> Result<&str, Damaged> {
     split(content).map(|(fields, _)| fields)
 }
 
+/// The same text with other fields. It is not unpacked.
+pub fn with_fields(content: &[u8], fields_json: &str) -> Result<Bytes, Damaged> {
+    let ((_, frame), length) = (split(content)?, (fields_json.len() as u32).to_le_bytes());
+    Ok([&content[..1], &length, fields_json.as_bytes(), frame].concat().into())
+}
+
 /// The text that [`encode`] was given.
 pub fn text_of(content: &[u8]) -> Result<String, Damaged> {
     decompress(split(content)?.1)

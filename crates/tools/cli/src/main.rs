@@ -55,6 +55,8 @@ enum Command {
     Restore(cluster::backup::RestoreArgs),
     /// Load filings from JSON Lines, CSV, Parquet or text files
     Import(client::import::Args),
+    /// Change some fields of filings, without sending their texts again
+    Patch(client::patch::Args),
     /// Search, and show each stage's commit and staleness
     Search(client::search::Args),
     /// Check a draft's case citations, with their names, quotations and pages
@@ -149,6 +151,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Backup(command) => cluster::backup::run(command).await,
         Command::Restore(args) => cluster::backup::restore(args).await,
         Command::Import(args) => client::import::run(args).await,
+        Command::Patch(args) => client::patch::run(args).await,
         Command::Search(args) => client::search::run(args).await,
         Command::CheckBrief(args) => client::check_brief::run(args).await,
         Command::Mcp(args) => client::mcp::run(args).await,

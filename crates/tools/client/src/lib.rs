@@ -11,6 +11,7 @@ mod landing;
 mod liveness;
 mod load;
 mod options;
+mod patch;
 mod routes;
 mod speed;
 mod stamps;

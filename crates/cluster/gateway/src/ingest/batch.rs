@@ -6,7 +6,10 @@ use tidemark_core::{Commit, Index};
 use tidemark_env::Lane;
 use tidemark_log::Submission;
 
-use super::prepare::Target;
+use super::{
+    edits::{Patch, take_patches},
+    prepare::Target,
+};
 use crate::audit::DeleteList;
 
 /// A smaller body takes less time to prepare than to hand to another thread.
@@ -20,16 +23,17 @@ pub enum Batch {
 impl Batch {
     /// Where to prepare it. A guess is enough: it only decides who waits for whom.
     pub fn lane(&self, index: Index, for_puts: Lane) -> Option<Lane> {
+        let has = |body: &[u8], op: &[u8]| memchr::memmem::find(body, op).is_some();
         match self {
             Self::Json(body) if body.len() <= INLINE_BYTES => None,
             // Deletes alone must not queue behind puts.
-            Self::Json(body) if memchr::memmem::find(body, b"\"put\"").is_none() => Some(Lane::Io(index)),
+            Self::Json(body) if !has(body, b"\"put\"") && !has(body, b"\"patch\"") => Some(Lane::Io(index)),
             _ => Some(for_puts),
         }
     }
 
     pub fn prepare(self, target: &Target, throttle: Option<ApiError>) -> Result<Prepared, ApiError> {
-        let request = match self {
+        let mut request = match self {
             Self::Json(body) => parse_write(&body)?,
             Self::Parsed(request) => request,
         };
@@ -46,7 +50,8 @@ impl Batch {
             .for_each(|op| deletes.push(&op.id, op.revision));
         let stamp = if request.only_if_newer { Some(Commit::ZERO) } else { request.stamp };
         let places = (0..request.ops.len()).filter(|&place| request.ops[place].op == OpKind::Put).collect();
-        Ok(Prepared { stamp, places, landing, wait, deletes, submission: target.encode(request)? })
+        let patches = take_patches(&mut request.ops)?;
+        Ok(Prepared { stamp, places, patches, landing, wait, deletes, submission: target.encode(request)? })
     }
 }
 
@@ -55,6 +60,8 @@ pub struct Prepared {
     pub submission: Submission,
     /// The place of each put among the ops.
     pub places: Vec<usize>,
+    /// Those that change what the index holds.
+    pub patches: Vec<Patch>,
     /// The commit that its writer has named as the stamp.
     pub stamp: Option<Commit>,
     pub landing: Landing,

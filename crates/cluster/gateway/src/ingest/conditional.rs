@@ -1,15 +1,18 @@
 //! The conditional write: look the filings up, decide, and save only if nothing that the decision rests on has changed.
 //!
 //! A decision rests on two things: the rules that the texts were tested against, and the other puts of the batch's revisions. The
-//! leader checks both, and says what it has found if it turns the batch away. The next attempt allows for that.
+//! leader checks both, and says what it has found if it turns the batch away. The next attempt allows for that, and reads
+//! the rows of its [patches](patch) anew.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use tidemark_api::{ApiError, Withheld};
 use tidemark_core::{CommitStamp, DocKey, Doubt, Index, record::Put};
+use tidemark_keyword::text_bytes;
 use tidemark_log::Submission;
 use tidemark_seals::Orders;
 use tidemark_wire::{log::Findings, shard::Standing};
@@ -17,7 +20,9 @@ use tokio::time::Instant;
 
 use super::{
     SUBMIT_TIMEOUT, Stamp, Unsaved,
+    edits::Patch,
     held::{Question, look_up},
+    patch,
     precedence::Precedence,
     stamping::apply_stamp,
 };
@@ -34,6 +39,7 @@ pub struct ConditionalWrite<'a> {
     pub batch: Submission,
     /// The place of each put among the ops.
     pub places: &'a [usize],
+    pub patches: Vec<Patch>,
     pub stamp: Stamp,
     pub deletes: DeleteList,
     /// Its caller looks the filings up once they are searchable, so their seals need not be looked up now.
@@ -54,24 +60,23 @@ pub struct Saved {
 
 impl ConditionalWrite<'_> {
     pub async fn save(self, services: &Services) -> Result<Saved, ApiError> {
-        let Self { index, mut batch, places, stamp, deletes, is_looked_up_later } = self;
+        let Self { index, mut batch, places, patches, stamp, deletes, is_looked_up_later } = self;
         // A text that the batch itself replaces is never stored, but its vectors may be.
         let texts = if index == Index::Keyword { batch.puts.clone() } else { Vec::new() };
+        let (has_texts, patches) = (!texts.is_empty() || !patches.is_empty(), Arc::new(patches));
         let contenders = apply_stamp(&mut batch.puts, stamp.value).into_iter();
         let mut precedence =
             Precedence::new(index, stamp, contenders.map(|(put, at)| (put, places[at])).collect());
         let look_ups = &services.ingest.look_ups[index];
         let forgotten_through = look_ups.forgotten_through();
         let mut findings = Findings { forgotten_through, through: forgotten_through, ..Findings::default() };
-        let mut orders = if texts.is_empty() { Orders::default() } else { services.log.last_seal_orders() };
+        let mut orders = if has_texts { services.log.last_seal_orders() } else { Orders::default() };
         let mut caught = services.screen(&orders, texts.clone()).await?;
         let mut standings = None;
         let deadline = Instant::now() + RULES_PATIENCE;
         loop {
-            let wants_seals = !texts.is_empty()
-                && !is_looked_up_later
-                && standings.is_none()
-                && may_withhold(services, &orders);
+            let wants_seals =
+                has_texts && !is_looked_up_later && standings.is_none() && may_withhold(services, &orders);
             let question = Question {
                 seals_of: texts.iter().filter(|_| wants_seals).map(|put| put.key).collect(),
                 ..precedence.question(&findings)
@@ -83,11 +88,16 @@ impl ConditionalWrite<'_> {
                 standings = Some(found.standings);
             }
 
-            let screened = (!texts.is_empty()).then(|| orders.version());
-            let mut attempt =
-                Submission { screened, checks: Vec::from_iter(precedence.check()), ..batch.clone() };
+            let patched = patch::resolve(services, &patches, stamp.value).await?;
+            let caught_patched = services.screen(&orders, patched.puts.clone()).await?;
+
+            let screened = has_texts.then(|| orders.version());
+            let checks = precedence.check().into_iter().chain(patched.check()).collect();
+            let mut attempt = Submission { screened, checks, ..batch.clone() };
+            attempt.puts.extend_from_slice(&patched.puts);
+            attempt.text_bytes += patched.puts.iter().map(|put| text_bytes(&put.content)).sum::<usize>();
             let mut listed = deletes.clone();
-            for (id, doubt) in &caught {
+            for (id, doubt) in caught.iter().chain(&caught_patched) {
                 services.add_doubt(Some(id), doubt.clone(), &mut attempt, &mut listed);
             }
             match services.ingest.save(index, attempt, listed).await {
@@ -102,11 +112,16 @@ impl ConditionalWrite<'_> {
                 }
                 outcome => {
                     let (lost, unchecked) = (precedence.lost(), precedence.unchecked());
+                    batch.puts.extend(patched.puts);
                     let (sealed, withheld) = Default::default();
                     let mut saved =
                         Saved { stamp: outcome?, puts: batch.puts, lost, sealed, unchecked, withheld };
-                    if let Some(standings) = standings {
-                        saved.note_seals(&standings, caught.into_iter().map(|(_, doubt)| doubt));
+                    if let Some(mut standings) = standings {
+                        standings.extend(patched.standings);
+                        saved.note_seals(
+                            &standings,
+                            caught.into_iter().chain(caught_patched).map(|(_, doubt)| doubt),
+                        );
                     }
                     return Ok(saved);
                 }

@@ -6,13 +6,35 @@ use serde::{
     Deserialize, Deserializer,
     de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor},
 };
+use serde_json::value::RawValue;
 use tidemark_api::ApiError;
 
-/// Returns their names.
-pub fn check(json: &str) -> Result<Vec<Cow<'_, str>>, ApiError> {
+/// Returns their names. `key` is what the op calls them.
+pub fn check<'a>(key: &str, json: &'a str) -> Result<Vec<Cow<'a, str>>, ApiError> {
     serde_json::Deserializer::from_str(json)
         .deserialize_map(Object)
-        .map_err(|error| ApiError::invalid(format!("`fields`: {}", tidemark_api::json_problem(&error))))
+        .map_err(|error| ApiError::invalid(format!("`{key}`: {}", tidemark_api::json_problem(&error))))
+}
+
+/// The names and values, in the order in which they are written.
+pub fn entries(json: &str) -> Result<Vec<(String, &RawValue)>, ApiError> {
+    serde_json::Deserializer::from_str(json)
+        .deserialize_map(Entries)
+        .map_err(|error| ApiError::invalid(format!("the fields: {}", tidemark_api::json_problem(&error))))
+}
+
+struct Entries;
+
+impl<'de> Visitor<'de> for Entries {
+    type Value = Vec<(String, &'de RawValue)>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+        std::iter::from_fn(|| entries.next_entry().transpose()).collect()
+    }
 }
 
 #[derive(Deserialize)]

@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// The same while other batches have just given up, so that an outage slows writers only once.
 const SHORT_PATIENCE: Duration = Duration::from_millis(250);
 /// For shards that are at work: as long as an index may lag before its puts are throttled.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// What keeps a put from changing the index.
 #[derive(Clone, Copy, PartialEq)]
@@ -179,6 +179,11 @@ async fn standings(
     attempts.await
 }
 
+/// The rows of the first of these documents, which are all held by one partition.
+pub async fn export(pin: &Pin<'_>, index: Index, at: Commit, keys: Vec<DocKey>) -> Result<Vec<Put>, Failure> {
+    pin.ask_in_turn(keys[0].partition(pin.partitions()), ExportPuts { index, at, keys }, true).await
+}
+
 /// Compares each put with its document's row, which the index must hold.
 pub async fn compare(
     services: &Services,
@@ -195,7 +200,7 @@ pub async fn compare(
             let mut found = Vec::new();
             while !rest.is_empty() {
                 let keys = rest.iter().map(|put| put.key).collect();
-                let rows = pin.ask_in_turn(partition(rest[0]), ExportPuts { index, at, keys }, true).await?;
+                let rows = export(pin, index, at, keys).await?;
                 let pairs =
                     Vec::from_iter(rows.into_iter().zip(rest).map(|(row, put)| (row, put.content.clone())));
                 rest = &rest[pairs.len()..];

@@ -3,9 +3,11 @@
 mod backlog;
 mod batch;
 mod conditional;
+mod edits;
 mod fields;
 mod held;
 mod lifts;
+mod patch;
 mod precedence;
 mod prepare;
 mod queue;

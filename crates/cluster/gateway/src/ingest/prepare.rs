@@ -3,7 +3,7 @@
 use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, MadeBy, Op, OpKind, WriteRequest};
+use tidemark_api::{ApiError, ErrorCode, Fields, MadeBy, Op, OpKind, WriteRequest};
 use tidemark_core::{
     Commit, DocKey, Index, Models, PutStamp, Timestamp, TokenBits,
     limits::{
@@ -89,7 +89,9 @@ impl Target {
         for (place, op) in request.ops.iter().enumerate() {
             self.check_op(op, &mut names).map_err(|error| error.in_op(place, &op.id))?;
         }
-        Ok(())
+        request.ops.iter().position(|op| op.op == OpKind::Patch).map_or(Ok(()), |place| {
+            check_patch_terms(request).map_err(|error| error.in_op(place, &request.ops[place].id))
+        })
     }
 
     fn check_op<'a>(&self, op: &'a Op, names: &mut Names<'a>) -> Result<(), ApiError> {
@@ -112,6 +114,8 @@ impl Target {
         for (name, owner, _) in contents.into_iter().filter(|&(.., present)| present) {
             if op.op == OpKind::Delete {
                 return Err(ApiError::invalid(format!("a delete takes no `{name}`")));
+            } else if op.op == OpKind::Patch {
+                return Err(ApiError::invalid(format!("a patch takes `set` and `unset`, but no `{name}`")));
             } else if owner != self.index {
                 return Err(ApiError::invalid(format!(
                     "`{name}` goes to the {owner} index, not to {}",
@@ -119,7 +123,32 @@ impl Target {
                 )));
             }
         }
-        if op.op == OpKind::Put { self.check_content(op, names) } else { Ok(()) }
+        match op.op {
+            OpKind::Patch => self.check_patch(op, names),
+            _ if op.set.is_some() || op.unset.is_some() => {
+                Err(ApiError::invalid("only a patch takes `set` or `unset`"))
+            }
+            OpKind::Put => self.check_content(op, names),
+            OpKind::Delete => Ok(()),
+        }
+    }
+
+    fn check_patch<'a>(&self, op: &'a Op, names: &mut Names<'a>) -> Result<(), ApiError> {
+        if self.index != Index::Keyword {
+            return Err(ApiError::invalid(format!(
+                "a patch goes to the keyword index, not to {}",
+                self.index
+            )));
+        } else if op.set.is_none() && op.unset.is_none() {
+            return Err(ApiError::invalid("a patch needs `set` or `unset`"));
+        }
+        let set = op.set.as_ref().map_or(Ok(Vec::new()), |set| check_fields("set", set, names))?;
+        let unset = op.unset.as_deref().unwrap_or_default();
+        check_at_most("`unset`", unset.iter().map(|name| name.len() + 1).sum(), MAX_FIELDS_BYTES, "bytes")?;
+        match unset.iter().find(|name| set.binary_search(&name.as_str().into()).is_ok()) {
+            Some(name) => Err(ApiError::invalid(format!("field {name:?} is in both `set` and `unset`"))),
+            None => Ok(()),
+        }
     }
 
     fn check_content<'a>(&self, op: &'a Op, names: &mut Names<'a>) -> Result<(), ApiError> {
@@ -132,16 +161,7 @@ impl Target {
                     MAX_TEXT_BYTES,
                     "bytes",
                 )?;
-                return op.fields.as_ref().map_or(Ok(()), |fields| {
-                    check_at_most("`fields`", fields.json().len(), MAX_FIELDS_BYTES, "bytes")?;
-                    names.extend(fields::check(fields.json())?);
-                    check_at_most(
-                        "the batch so far",
-                        names.len(),
-                        MAX_BATCH_FIELD_NAMES,
-                        "different field names",
-                    )
-                });
+                return op.fields.as_ref().map_or(Ok(()), |it| check_fields("fields", it, names).map(drop));
             }
             Index::Dense => (
                 op.vector.as_ref().ok_or_else(|| needs("vector"))?.checked(self.dense_dims)?,
@@ -158,7 +178,7 @@ impl Target {
     /// Encodes a batch that has passed [`Target::check`].
     pub fn encode(&self, request: WriteRequest) -> Result<Submission, ApiError> {
         let contents = self.contents(&request.ops)?;
-        let (puts, deletes): (Vec<_>, Vec<_>) = request.ops.into_iter().partition(|op| op.op == OpKind::Put);
+        let (puts, others): (Vec<_>, Vec<_>) = request.ops.into_iter().partition(|op| op.op == OpKind::Put);
         let text_bytes = match self.index {
             Index::Keyword => contents.iter().map(|content| tidemark_keyword::text_bytes(content)).sum(),
             Index::Dense | Index::Token => 0,
@@ -175,8 +195,7 @@ impl Target {
                     content,
                 })
                 .collect(),
-            deletes: deletes
-                .iter()
+            deletes: (others.iter().filter(|op| op.op == OpKind::Delete))
                 .map(|op| Delete { key: DocKey::of(&op.id), revision: op.revision })
                 .collect(),
             leads: request.writer.clone().zip(request.clock_lead_ms).into_iter().collect(),
@@ -205,6 +224,32 @@ impl Target {
                 .collect(),
         }
     }
+}
+
+/// Returns their names, sorted, and adds them to the batch's.
+fn check_fields<'a>(
+    key: &str,
+    fields: &'a Fields,
+    names: &mut Names<'a>,
+) -> Result<Vec<Cow<'a, str>>, ApiError> {
+    if fields.json().len() > MAX_FIELDS_BYTES {
+        check_at_most(&format!("`{key}`"), fields.json().len(), MAX_FIELDS_BYTES, "bytes")?;
+    }
+    let own = fields::check(key, fields.json())?;
+    names.extend(own.iter().cloned());
+    check_at_most("the batch so far", names.len(), MAX_BATCH_FIELD_NAMES, "different field names")?;
+    Ok(own)
+}
+
+fn check_patch_terms(request: &WriteRequest) -> Result<(), ApiError> {
+    if request.only_if_newer {
+        return Err(ApiError::invalid(
+            "a patch changes a revision that the index holds, so leave out `only_if_newer`",
+        ));
+    }
+    let advice =
+        "a patch needs `stamp`. Make an empty write to this index, and send the `commit` of its answer";
+    request.stamp.map(drop).ok_or_else(|| ApiError::new(ErrorCode::NeedsStamp, advice))
 }
 
 fn encode_texts(ops: &[Op], encode: impl Fn(&str, &str) -> Option<Bytes>) -> Result<Vec<Bytes>, ApiError> {

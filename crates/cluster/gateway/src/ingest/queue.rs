@@ -62,13 +62,20 @@ impl From<ApiError> for Unsaved {
     }
 }
 
+/// Joins the findings about one batch's checks, which are all of one moment.
+fn turned_away(found: impl Iterator<Item = Findings>) -> Unsaved {
+    let joined = found.reduce(|mut all, more| {
+        all.suspects.extend(more.suspects);
+        all
+    });
+    Unsaved::TurnedAway(joined.unwrap_or_default())
+}
+
 impl From<LogError> for Unsaved {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Rejected(Rejection::RulesChanged) => Self::RulesChanged,
-            LogError::Rejected(Rejection::MetOtherPuts(mut found)) => {
-                Self::TurnedAway(found.pop().unwrap_or_default())
-            }
+            LogError::Rejected(Rejection::MetOtherPuts(found)) => turned_away(found.into_iter()),
             error if error.maybe_saved() => Self::Other(from_log(error)),
             error => Self::Refused(from_log(error)),
         }
@@ -245,7 +252,7 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
     finished("queue");
     // One new writer too many fails a whole submission. None of it is saved, so its batches can be sent again singly.
     let keep = entries.len() > 1 && entries.iter().any(|entry| !entry.submission.watermarks.is_empty());
-    let are_checked = Vec::from_iter(entries.iter().map(|entry| !entry.submission.checks.is_empty()));
+    let checks = Vec::from_iter(entries.iter().map(|entry| entry.submission.checks.len()));
     let parts = entries.iter_mut().map(|entry| &mut entry.submission);
     let submission = join(parts, if keep { |part| part.clone() } else { std::mem::take });
     match log.submit_in_steps(index, submission, deadline, finished).await {
@@ -259,9 +266,8 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
         }
         Err(LogError::Rejected(Rejection::MetOtherPuts(found))) => {
             let mut found = found.into_iter();
-            for (entry, is_checked) in entries.into_iter().zip(are_checked) {
-                let findings = if is_checked { found.next() } else { None };
-                let _ = entry.answer.send(Err(Unsaved::TurnedAway(findings.unwrap_or_default())));
+            for (entry, checks) in entries.into_iter().zip(checks) {
+                let _ = entry.answer.send(Err(turned_away(found.by_ref().take(checks))));
             }
         }
         outcome => {

@@ -15,6 +15,7 @@ use tokio::{
 use super::{
     backlog::{Backlog, Place, exceeded_text_bytes},
     held::LookUps,
+    patch::PatchRoom,
     queue::{Queues, Unsaved},
     stamping::Stamper,
 };
@@ -36,6 +37,7 @@ pub struct Ingest {
     views: Arc<Views>,
     pub stamper: Stamper,
     pub look_ups: PerIndex<LookUps>,
+    pub patch_room: PatchRoom,
     pub sweeps: Sweeps,
     queues: PerIndex<Queues>,
     backlog: Backlog,
@@ -61,6 +63,7 @@ impl Ingest {
             views,
             stamper,
             look_ups: PerIndex::default(),
+            patch_room: PatchRoom::default(),
             sweeps: Sweeps::default(),
             queues,
             backlog: Backlog::default(),

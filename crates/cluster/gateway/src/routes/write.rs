@@ -64,7 +64,7 @@ impl Gateway {
         };
         let (throttle, mut finished) =
             (ingest.throttle(index), self.counters().write_steps(index, Instant::now()));
-        let Prepared { mut submission, stamp: named, places, landing, wait, deletes } =
+        let Prepared { mut submission, stamp: named, places, patches, landing, wait, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
                 Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
                 None => self.env().level().apply(|| batch.prepare(&target, throttle))?,
@@ -72,7 +72,7 @@ impl Gateway {
         finished("prepare");
         submission.last_commit = landing::resolve(views, index, landing).await?;
 
-        let put_stamp = match submission.puts.is_empty() {
+        let put_stamp = match submission.puts.is_empty() && patches.is_empty() {
             true => Stamp::default(),
             false => ingest.stamper.stamp(index, named).await?,
         };
@@ -82,6 +82,7 @@ impl Gateway {
             index,
             batch: submission,
             places: &places,
+            patches,
             stamp: put_stamp,
             deletes,
             is_looked_up_later,

@@ -141,7 +141,7 @@ fn check_none_lost(Outcome { lost, .. }: &Outcome) -> Result<()> {
     Ok(())
 }
 
-fn check_none_withheld(withheld: &[Withheld]) -> Result<()> {
+pub fn check_none_withheld(withheld: &[Withheld]) -> Result<()> {
     let causes = BTreeMap::from_iter(withheld.iter().map(|put| (&put.id, put.cause)));
     ensure!(
         causes.is_empty(),

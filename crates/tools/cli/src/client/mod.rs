@@ -16,6 +16,7 @@ pub mod lost_batches;
 pub mod mcp;
 pub mod open;
 pub mod output;
+pub mod patch;
 pub mod receipt;
 pub mod seal;
 mod seal_file;

@@ -31,6 +31,7 @@ mod memory;
 #[cfg(feature = "encoder")]
 mod models;
 mod no_trace;
+mod patches;
 mod promises;
 mod ranking;
 mod receipts;

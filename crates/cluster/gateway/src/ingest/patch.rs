@@ -1,0 +1,152 @@
+//! Turns patches into whole puts, so that the log, the shards and backups see ordinary corrections.
+//!
+//! The rows are read at the newest commit, and the leader turns the batch away if any of their revisions has other content since.
+//! So a patch overwrites nothing that it has not read.
+//!
+//! The put takes the patch's stamp, which must be above the row's. A row with as high a stamp may be the work of a later patch of
+//! the same field, and nothing records which fields that changed. Such a patch is refused, unless it would change nothing, as a
+//! retry would not.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tidemark_api::{ApiError, ErrorCode};
+use tidemark_core::{Commit, DocKey, Index, PutStamp, limits::MAX_BATCH_BYTES, record::Put};
+use tidemark_keyword::{fields_of, text_bytes, with_fields};
+use tidemark_wire::{
+    log::{PutCheck, PutMark},
+    shard::Standing,
+};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::{
+    SUBMIT_TIMEOUT,
+    edits::Patch,
+    held::{LONGEST_WAIT, export},
+};
+use crate::{
+    error::{overloaded, unavailable},
+    services::Services,
+    view::{Failure, Pin, Wanted},
+};
+
+/// Bounds the rows that a gateway holds for patches, whose requests are far smaller. Four of the largest batches fit.
+pub struct PatchRoom(Semaphore);
+
+impl Default for PatchRoom {
+    fn default() -> Self {
+        Self(Semaphore::new(4 * MAX_BATCH_BYTES))
+    }
+}
+
+/// The puts that a batch's patches come to at one commit.
+#[derive(Default)]
+pub struct Patched<'a> {
+    pub puts: Vec<Put>,
+    pub standings: Vec<(DocKey, Standing)>,
+    at: Commit,
+    _room: Vec<SemaphorePermit<'a>>,
+}
+
+impl Patched<'_> {
+    /// What the leader must check. It is as for unstamped puts, which may replace nothing that they have not seen.
+    pub fn check(&self) -> Option<PutCheck> {
+        let puts = Vec::from_iter(self.puts.iter().map(PutMark::of));
+        (!puts.is_empty()).then_some(PutCheck { known_through: self.at, is_stamped: false, puts })
+    }
+}
+
+pub async fn resolve<'a>(
+    services: &'a Services,
+    patches: &Arc<Vec<Patch>>,
+    stamp: PutStamp,
+) -> Result<Patched<'a>, ApiError> {
+    if patches.is_empty() {
+        return Ok(Patched::default());
+    }
+    let Services { views, ingest, .. } = services;
+    // At an earlier commit, a revision might be shown that an acknowledged put has replaced.
+    let newest = views.pass_within(SUBMIT_TIMEOUT).await?.commits().keyword;
+    let mut wanted = Wanted::for_write(LONGEST_WAIT);
+    wanted.session.keyword = newest;
+    let held =
+        views.pinned(&wanted, |pin| async move { read(&pin, patches, &ingest.patch_room).await }).await?;
+    let keys = Vec::from_iter(patches.iter().map(|patch| (patch.key, stamp)));
+    let lifts = services.lifts_for(Index::Keyword, &keys, |it| *it).await?;
+    let is_later = |(key, now): &(DocKey, Standing)| now.stamps.keyword < lifts.stamp(*key, stamp);
+    let rows = Vec::from_iter(held.puts.into_iter().zip(held.standings.iter().map(is_later)));
+    let patches = patches.clone();
+    let work = move || {
+        let puts =
+            patches.iter().zip(rows).map(|(patch, (row, is_later))| patched(patch, row, stamp, is_later));
+        puts.filter_map(Result::transpose).collect::<Result<_, _>>()
+    };
+    Ok(Patched { puts: ingest.env.run(ingest.lane_for_puts(Index::Keyword), work).await?, ..held })
+}
+
+/// The rows as they are, in the order of the patches.
+async fn read<'a>(pin: &Pin<'_>, patches: &[Patch], room: &'a PatchRoom) -> Result<Patched<'a>, Failure> {
+    let view = pin.view().await?;
+    let mut keys = Vec::from_iter(patches.iter().map(|patch| patch.key));
+    let standings =
+        Vec::from_iter(keys.iter().copied().zip(pin.standings(view, keys.iter().copied()).await?));
+    for (patch, (_, now)) in patches.iter().zip(&standings) {
+        let is_hidden = now.sealed >= patch.revision || now.doubt_over(patch.revision).is_some();
+        if is_hidden || now.held.keyword != Some(patch.revision) {
+            return Err(revision_differs(patch).into());
+        }
+    }
+
+    let taken = &Mutex::new((0, Vec::new()));
+    let partition = |key: &DocKey| key.partition(pin.partitions());
+    keys.sort_unstable();
+    let calls = keys.chunk_by(|one, other| partition(one) == partition(other)).map(|keys| async move {
+        let mut rows = Vec::new();
+        while rows.len() < keys.len() {
+            let more = export(pin, Index::Keyword, view.at.keyword, keys[rows.len()..].to_vec()).await?;
+            let (all_text, permits) = &mut *taken.lock();
+            *all_text += more.iter().map(|row| text_bytes(&row.content)).sum::<usize>();
+            if *all_text > MAX_BATCH_BYTES {
+                return Err(Failure::from(ApiError::too_large(format!(
+                    "the filings that this batch patches hold over {MAX_BATCH_BYTES} bytes. Nothing was saved; send it in parts"
+                ))));
+            }
+            let permit = room.0.try_acquire_many(more.iter().map(|row| row.content.len() as u32).sum());
+            permits.push(permit.map_err(|_| overloaded("too many large filings are being patched; nothing was saved"))?);
+            rows.extend(more);
+        }
+        Ok(rows)
+    });
+    let rows = try_join_all(calls).await?.concat();
+    let row = |patch: &Patch| rows[keys.partition_point(|key| *key < patch.key)].clone();
+    let _room = std::mem::take(&mut taken.lock().1);
+    Ok(Patched { puts: patches.iter().map(row).collect(), standings, at: view.at.keyword, _room })
+}
+
+/// A later patch is put even if it changes nothing, since its stamp must stop an earlier one that is still on its way.
+fn patched(patch: &Patch, row: Put, stamp: PutStamp, is_later: bool) -> Result<Option<Put>, ApiError> {
+    let damaged =
+        |_| unavailable("a shard sent a row that this gateway can't read").in_op(patch.place, &patch.id);
+    match (patch.apply(fields_of(&row.content).map_err(damaged)?)?, is_later) {
+        (None, false) => Ok(None),
+        (None, true) => Ok(Some(Put { stamp, ..row })),
+        (Some(fields), true) => {
+            Ok(Some(Put { stamp, content: with_fields(&row.content, &fields).map_err(damaged)?, ..row }))
+        }
+        (Some(_), false) => {
+            let message = "the filing has been written since this batch's `stamp` was taken, so the patch might undo a later \
+                change. If it is still wanted, make an empty write to this index, and send the `commit` of its answer as `stamp`";
+            Err(ApiError::new(ErrorCode::NeedsStamp, message).in_op(patch.place, &patch.id))
+        }
+    }
+}
+
+/// The same for a filing that is unknown, sealed or withheld.
+fn revision_differs(patch: &Patch) -> ApiError {
+    let message = format!(
+        "the keyword index does not show revision {}. Read the id to learn which it shows, if any",
+        patch.revision
+    );
+    ApiError::new(ErrorCode::RevisionDiffers, message).in_op(patch.place, &patch.id)
+}

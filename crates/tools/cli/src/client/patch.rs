@@ -1,0 +1,219 @@
+//! `tidemark patch`.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, BufRead, BufReader},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use tidemark_client::{
+    Client, ClientOptions, Error, Loader,
+    api::{ErrorCode, Fields, ListRequest, Op, Session, Withheld, json_problem},
+};
+use tidemark_core::{Index, Revision, Scalar, limits::MAX_REVISION};
+
+use super::{
+    filter::FilterArgs,
+    import::check_none_withheld,
+    output::{Format, confirm, count},
+    seal::list_pages,
+};
+
+/// Most opinions' texts then fit the gateway's limit, and few batches meet another writer's change.
+const BATCH_OPS: usize = 1000;
+const BATCHES_IN_FLIGHT: usize = 4;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").multiple(true).args(["set", "set_json", "unset"]).conflicts_with("from"))]
+pub struct Args {
+    /// The filings to change. Or give --where, --filter or --from
+    #[arg(value_name = "ID", conflicts_with_all = ["conditions", "filter", "from"])]
+    #[arg(required_unless_present_any = ["conditions", "filter", "from"])]
+    ids: Vec<String>,
+    #[command(flatten)]
+    filter: FilterArgs,
+    /// JSON Lines, each with id, revision, and set or unset. - is standard input
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["conditions", "filter"])]
+    from: Option<PathBuf>,
+    /// Add or replace a field. 12, 0.5 and true are not text. May be repeated
+    #[arg(long, value_name = "FIELD=VALUE", value_parser = assignment)]
+    set: Vec<(String, Value)>,
+    /// The same for an object of fields, such as {"judges": ["Lynch"], "docket": "12"}
+    #[arg(long, value_name = "JSON", value_parser = |json: &str| serde_json::from_str::<Map<String, Value>>(json))]
+    set_json: Option<Map<String, Value>>,
+    /// Remove these fields
+    #[arg(long, value_name = "FIELD,…", value_delimiter = ',')]
+    unset: Vec<String>,
+    /// Fail unless the keyword index shows this revision [default: the one that it shows]
+    #[arg(long, conflicts_with_all = ["conditions", "filter", "from"])]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_REVISION))]
+    revision: Option<u64>,
+    /// Don't ask before changing what a filter matches
+    #[arg(long, short)]
+    yes: bool,
+    /// How long to keep retrying a batch that the cluster does not take
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "2min")]
+    patience: Duration,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Line {
+    id: String,
+    revision: Revision,
+    set: Option<Fields>,
+    unset: Option<Vec<String>>,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    patched: u64,
+    /// Those that now match a rule.
+    withheld: Vec<Withheld>,
+    /// A search with this session sees them all.
+    session: Session,
+}
+
+fn assignment(text: &str) -> Result<(String, Value)> {
+    let (name, value) = text.split_once('=').context("write it as FIELD=VALUE")?;
+    let (name, value) = (name.trim(), value.trim());
+    ensure!(!name.is_empty() && !value.is_empty(), "it needs a field and a value; --unset removes a field");
+    ensure!(!value.starts_with(['[', '{', '"']), "for a list, or a text that begins so, give --set-json");
+    let typed = Scalar::Text(value.into()).typed().and_then(|_| serde_json::from_str(value).ok());
+    Ok((name.into(), typed.unwrap_or(value.into())))
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = Client::new(&args.client)?;
+    let mut ops = match &args.from {
+        Some(file) => read_lines(file).with_context(|| format!("nothing was patched: {}", file.display()))?,
+        None => args.ops(&client).await.context("nothing was patched")?,
+    };
+    // One filing's patches share a batch, and so keep their order.
+    ops.sort_by(|one, other| one.id.cmp(&other.id));
+    let mut batches = Vec::<Vec<Op>>::new();
+    for filing in ops.chunk_by(|one, other| one.id == other.id) {
+        match batches.last_mut().filter(|batch| batch.len() < BATCH_OPS) {
+            Some(batch) => batch.extend_from_slice(filing),
+            None => batches.push(filing.to_vec()),
+        }
+    }
+    let (report, failure) = (Mutex::new(Report::default()), Mutex::new(None));
+    let save_unless_failed = async |batch| {
+        if failure.lock().is_none()
+            && let Err(error) = save(&client, batch, args.patience, &report).await
+        {
+            failure.lock().get_or_insert(error);
+        }
+    };
+    stream::iter(batches).for_each_concurrent(BATCHES_IN_FLIGHT, |batch| save_unless_failed(batch)).await;
+    let report = report.into_inner();
+    if let Some(error) = failure.into_inner() {
+        let saved = format!("{} of {} patches are known to be saved", report.patched, ops.len());
+        return Err(match error.code() {
+            Some(ErrorCode::NeedsStamp) => anyhow!(
+                "{saved}. Another writer has changed some of the other filings meanwhile. If the patches should replace \
+                 that change, run the command again"
+            ),
+            _ => anyhow!(error).context(saved),
+        });
+    }
+    args.format.print(&report, |it| format!("Patched {}.", count(it.patched, "filing")))?;
+    check_none_withheld(&report.withheld)
+}
+
+/// Sends a batch in parts if its filings are too large together.
+async fn save(
+    client: &Client,
+    ops: Vec<Op>,
+    patience: Duration,
+    report: &Mutex<Report>,
+) -> Result<(), Error> {
+    let (mut rest, mut size) = (&ops[..], ops.len());
+    while !rest.is_empty() {
+        let (part, later) = rest.split_at(size.min(rest.len()));
+        match client.patch(part.to_vec(), patience).await {
+            Err(error) if error.status() == Some(413) && part.len() > 1 => size = part.len() / 2,
+            saved => {
+                let (saved, mut report) = (saved?, report.lock());
+                report.patched += part.len() as u64;
+                report.withheld.extend(saved.withheld);
+                report.session = report.session.merge(saved.session);
+                rest = later;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn read_lines(file: &Path) -> Result<Vec<Op>> {
+    let lines: Box<dyn BufRead> =
+        if file == "-" { Box::new(io::stdin().lock()) } else { Box::new(BufReader::new(File::open(file)?)) };
+    let mut ops = Vec::new();
+    for (number, line) in (1..).zip(lines.lines()) {
+        let line = line.with_context(|| format!("line {number}"))?;
+        let line = line.trim_start_matches('\u{feff}').trim();
+        if !line.is_empty() {
+            let Line { id, revision, set, unset } = serde_json::from_str(line)
+                .map_err(|error| anyhow!("line {number}: {}", json_problem(&error)))?;
+            ensure!(set.is_some() || unset.is_some(), "line {number} needs `set` or `unset`");
+            ops.push(Op::patch(id, revision, set.unwrap_or_default(), unset.unwrap_or_default()));
+        }
+    }
+    Ok(ops)
+}
+
+impl Args {
+    async fn ops(&self, client: &Client) -> Result<Vec<Op>> {
+        let mut set = self.set_json.clone().unwrap_or_default();
+        for (name, value) in &self.set {
+            ensure!(
+                set.insert(name.clone(), value.clone()).is_none(),
+                "{name} is set twice; a list needs --set-json"
+            );
+        }
+        ensure!(!set.is_empty() || !self.unset.is_empty(), "give --set, --set-json or --unset");
+        let set = Fields::from_value(&set)?;
+        let filings =
+            if self.ids.is_empty() { self.matches(client).await? } else { self.named(client).await? };
+        Ok(filings
+            .into_iter()
+            .map(|(id, revision)| Op::patch(id, revision, set.clone(), self.unset.clone()))
+            .collect())
+    }
+
+    async fn named(&self, client: &Client) -> Result<BTreeMap<String, Revision>> {
+        if let Some(revision) = self.revision {
+            return Ok(self.ids.iter().map(|id| (id.clone(), Revision(revision))).collect());
+        }
+        let held = Loader::new(client.clone(), self.patience).read(Index::Keyword, &self.ids).await;
+        let held = held.context("without --revision, the filings must be read first")?.into_iter();
+        held.map(|it| match it.revision.filter(|_| it.text.is_some()) {
+            Some(revision) => Ok((it.id, revision)),
+            None => Err(anyhow!("the keyword index shows no filing {:?}", it.id)),
+        })
+        .collect()
+    }
+
+    async fn matches(&self, client: &Client) -> Result<BTreeMap<String, Revision>> {
+        let filter = self.filter.filter();
+        ensure!(!filter.0.0.is_empty(), "an empty filter would change every filing");
+        let request = ListRequest { filter, past_revisions: false, in_doubt: false, cursor: None };
+        let listed = list_pages(client, request).await?;
+        ensure!(!listed.is_empty(), "no filing matches.{}", self.filter.advice());
+        let question = format!("This would change {}.", count(listed.len() as u64, "filing"));
+        ensure!(self.yes || confirm(question)?, "you said no");
+        Ok(listed.into_iter().map(|it| (it.id, it.revision)).collect())
+    }
+}

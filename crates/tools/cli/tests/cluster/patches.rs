@@ -1,0 +1,173 @@
+//! The op `patch`, and `tidemark patch`.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidemark_client::api::{Fields, Op};
+use tidemark_core::Revision;
+
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+};
+
+async fn stamp(gateway: &Gateway) -> Value {
+    gateway.write("keyword", json!([])).await["commit"].take()
+}
+
+fn op(rank: usize, change: Value) -> Value {
+    with(json!({"op": "patch", "id": name(rank), "revision": 1}), change)
+}
+
+async fn send(gateway: &Gateway, stamp: &Value, ops: Value) -> Result<Value, Refused> {
+    gateway.try_write("keyword", json!({"ops": ops, "stamp": stamp})).await
+}
+
+async fn set(gateway: &Gateway, rank: usize, fields: Value) -> Result<Value, Refused> {
+    send(gateway, &stamp(gateway).await, json!([op(rank, json!({"set": fields}))])).await
+}
+
+async fn held(gateway: &Gateway, rank: usize) -> Value {
+    let read = json!({"ids": [name(rank)], "session": format!("{}.0.0", stamp(gateway).await)});
+    gateway.read("keyword", read).await["documents"][0].take()
+}
+
+#[tokio::test]
+async fn a_patch_changes_fields_as_a_correction_does_and_no_late_copy_undoes_a_later_one() {
+    let cluster = Cluster::start().await;
+    let before = cluster.search(json!({"session": cluster.load(&ranked(0..3)).await})).await;
+    let (first, early) =
+        (json!([op(1, json!({"set": {"status": "open"}, "unset": ["rank"]}))]), stamp(&cluster).await);
+    let saved = send(&cluster, &early, first.clone()).await.unwrap();
+    let open = json!({"filter": {"status": "open"}, "same_revision": true, "session": saved["session"]});
+    assert_eq!(ids(&cluster.search(open).await), names([1]));
+    let new = json!({"text": "immunity", "since": before["session"], "session": saved["session"]});
+    assert_eq!(ids(&cluster.post("/v1/search", new).await.unwrap()), names([1]));
+    assert_eq!(cluster.search(json!({"at": commits(&before)})).await["hits"], before["hits"]);
+    let now = held(&cluster, 1).await;
+    assert_eq!(now["fields"], json!({"court": "ca1", "status": "open"}));
+    assert_eq!(now["text"], Filing::ranked(1).text);
+
+    // A retry changes nothing, and so passes until a later patch has changed its field.
+    set(&cluster, 1, json!({"judge": "Lynch"})).await.unwrap();
+    send(&cluster.gateways[1], &early, first.clone()).await.unwrap();
+    set(&cluster, 1, json!({"status": "closed"})).await.unwrap();
+    send(&cluster, &early, first).await.unwrap_err().assert(409, "needs_stamp", "ops[0]");
+    assert_eq!(
+        held(&cluster, 1).await["fields"],
+        json!({"court": "ca1", "status": "closed", "judge": "Lynch"})
+    );
+
+    // A patch that changes nothing still stops an earlier one.
+    let abandoned = stamp(&cluster).await;
+    set(&cluster, 2, json!({"court": "ca1"})).await.unwrap();
+    let late = send(&cluster, &abandoned, json!([op(2, json!({"set": {"court": "ca9"}}))])).await;
+    late.unwrap_err().assert(409, "needs_stamp", "later");
+}
+
+#[tokio::test]
+async fn patches_and_corrections_that_meet_lose_nothing_unreported() {
+    let cluster = Cluster::start().await;
+    cluster.load(&ranked(0..21)).await;
+    let patch = async |gateway: usize, rank, field: String| {
+        let ops =
+            vec![Op::patch(name(rank), Revision(1), Fields::from_value(&json!({field: 1})).unwrap(), vec![])];
+        cluster.gateways[gateway % 2].client.patch(ops, PATIENCE).await.unwrap();
+    };
+    join_all((0..8).map(|writer| patch(writer, 20, format!("field-{writer}")))).await;
+    assert_eq!(held(&cluster, 20).await["fields"].as_object().unwrap().len(), 2 + 8);
+
+    // Each correction has a lower stamp than the patch, and comes a little later than the last one did.
+    let race = async |rank: usize| {
+        let corrected = Filing { text: "corrected".into(), ..Filing::ranked(rank) };
+        let (lower, higher) = (stamp(&cluster).await, stamp(&cluster).await);
+        let correct = async {
+            tokio::time::sleep(Duration::from_millis(3 * rank as u64)).await;
+            send(&cluster.gateways[1], &lower, json!([corrected.put("keyword")])).await.unwrap()
+        };
+        let (correction, patched) =
+            tokio::join!(correct, send(&cluster, &higher, json!([op(rank, json!({"set": {"seen": true}}))])));
+        patched.unwrap();
+        let now = held(&cluster, rank).await;
+        assert_eq!(now["fields"]["seen"], true);
+        assert_eq!(now["text"] == "corrected", correction.get("lost").is_none(), "{now} after {correction}");
+    };
+    for rank in 0..20 {
+        race(rank).await;
+    }
+}
+
+#[tokio::test]
+async fn a_patch_neither_shows_nor_tells_of_what_is_sealed_or_withheld() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    cluster.load(&ranked(0..5)).await;
+    cluster.write("dense", deletes([0], 1)).await;
+    desk.run(&cluster, "seal --where rank=1 --forever").await.unwrap();
+    cluster.write("keyword", json!([Filing { revision: 2, ..Filing::ranked(2) }.put("keyword")])).await;
+    let mut messages = Vec::new();
+    for rank in [0, 1, 2, 9] {
+        let ops = json!([op(3, json!({"set": {"seen": true}})), op(rank, json!({"unset": ["rank"]}))]);
+        let refused = send(&cluster, &stamp(&cluster).await, ops).await.unwrap_err();
+        refused.assert(409, "revision_differs", "ops[1]");
+        messages.push(refused.error["message"].as_str().unwrap().replace(&name(rank), ""));
+    }
+    assert!(messages.iter().all(|it| *it == messages[0]), "{messages:?}");
+    assert_eq!(held(&cluster, 3).await["fields"].get("seen"), None);
+
+    let caught = set(&cluster, 4, json!({"rank": 1})).await.unwrap();
+    assert_eq!(caught["withheld"][0]["id"], name(4));
+    set(&cluster, 4, json!({"rank": 4})).await.unwrap_err().assert(409, "revision_differs", "");
+    assert_eq!(ids(&cluster.search(json!({})).await), names([2, 3]));
+}
+
+#[tokio::test]
+async fn bad_patches_are_refused() {
+    let cluster = Cluster::start().await;
+    cluster.load(&ranked(0..1)).await;
+    let (stamp, good) = (stamp(&cluster).await, op(0, json!({"set": {"a": 1}})));
+    for (op, cause) in [
+        (op(0, json!({})), "needs `set` or `unset`"),
+        (op(0, json!({"set": {"a": null}})), "`set`: field \"a\""),
+        (op(0, json!({"set": {"b": 1, "a": 1}, "unset": ["b"]})), "in both"),
+        (with(good.clone(), json!({"text": "new"})), "no `text`"),
+        (with(good.clone(), json!({"op": "put", "text": "new"})), "only a patch"),
+    ] {
+        send(&cluster, &stamp, json!([op])).await.unwrap_err().assert(400, "invalid_request", cause);
+    }
+    let batch = json!({"ops": [good]});
+    cluster.try_write("keyword", batch.clone()).await.unwrap_err().assert(409, "needs_stamp", "empty write");
+    cluster.try_write("dense", batch.clone()).await.unwrap_err().assert(
+        400,
+        "invalid_request",
+        "keyword index",
+    );
+    let yielding = with(batch, json!({"only_if_newer": true, "stamp": stamp}));
+    cluster.try_write("keyword", yielding).await.unwrap_err().assert(400, "invalid_request", "only_if_newer");
+}
+
+#[tokio::test]
+async fn the_command_patches_by_id_by_filter_and_from_a_file_and_splits_what_is_too_large() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    for rank in 0..9 {
+        let text = "immunity is ".repeat(630_000);
+        cluster.load(&[Filing { text, ..Filing::ranked(rank) }]).await;
+    }
+    let all = Value::from_iter((0..9).map(|rank| op(rank, json!({"unset": ["rank"]}))));
+    send(&cluster, &stamp(&cluster).await, all).await.unwrap_err().assert(413, "too_large", "in parts");
+    assert_says(
+        &desk.run(&cluster, "patch --where court=ca1 --set status=open").await.unwrap(),
+        &["9 filings"],
+    );
+    desk.run(&cluster, "patch filing-2 --set fee=12 --set docket=007 --unset rank,court").await.unwrap();
+    assert_eq!(held(&cluster, 2).await["fields"], json!({"status": "open", "fee": 12, "docket": "007"}));
+    assert_says(
+        &desk.run(&cluster, "patch filing-2 nobody --set a=1").await.unwrap_err(),
+        &["no filing \"nobody\""],
+    );
+
+    let line = |status| json!({"id": name(3), "revision": 1, "set": {"status": status}});
+    desk.write("changes.jsonl", [line("stayed"), line("closed")]);
+    desk.run(&cluster, "patch --from changes.jsonl").await.unwrap();
+    assert_eq!(held(&cluster, 3).await["fields"]["status"], "closed");
+}
