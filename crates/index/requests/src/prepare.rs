@@ -24,6 +24,10 @@ pub struct Prepared {
     pub statistics: Option<Statistics>,
     /// The codebooks that the dense commit's rows are filed under.
     pub generations: Vec<Generation>,
+    /// A fingerprint of their contents.
+    pub codebooks: u64,
+    /// Its token vectors are long or on the disk, so it had better [rerank](crate::Rerank) only the cluster's candidates.
+    pub are_tokens_dear: bool,
     /// Under the deletes up to the pinned commits only.
     pub gaps: OldestGaps,
 }

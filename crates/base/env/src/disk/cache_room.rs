@@ -1,11 +1,10 @@
 //! How much memory is left for caching files.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use rustix::process::{Resource, getrlimit};
 
-/// Where a container sees its own limit, under each version of control groups.
-const LIMITS: [&str; 2] = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
+use super::control_groups::{self, Limit};
 
 /// With one part in this many of the room left over, programs can grow for some seconds before a mapped page must go.
 const LEFT_OVER_ONE_IN: u64 = 32;
@@ -17,14 +16,14 @@ fn machine_bytes(name: &str) -> Option<u64> {
     Some(kibibytes.trim().parse::<u64>().ok()? << 10)
 }
 
-fn container_bytes() -> Option<u64> {
-    LIMITS.iter().find_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok())
+fn limits() -> impl Iterator<Item = Limit> {
+    control_groups::limits(Path::new("/")).into_iter()
 }
 
-/// The least of the machine's memory, a container's limit and the process's own.
+/// The least of the machine's memory, its control groups' limits and the process's own.
 pub fn most_memory_bytes() -> Option<u64> {
     let own = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
-    [machine_bytes("MemTotal:"), container_bytes()].into_iter().chain(own).flatten().min()
+    own.into_iter().chain([machine_bytes("MemTotal:")]).flatten().chain(limits().map(|it| it.bytes)).min()
 }
 
 /// The part of the room that the mapped files of all programs can do without.
@@ -36,6 +35,7 @@ pub(super) fn unneeded_bytes() -> u64 {
 /// What is cached now counts as room, unless it is locked. Nothing, where the system does not say.
 pub(super) fn bytes() -> Option<u64> {
     let available = machine_bytes("MemAvailable:")?;
-    let left = |limit: u64| limit.saturating_sub(crate::usage::process_usage().anonymous_bytes);
-    Some(container_bytes().map_or(available, |limit| left(limit).min(available)))
+    let own = || crate::usage::process_usage().anonymous_bytes;
+    let left = |limit: Limit| limit.bytes.saturating_sub(limit.taken_bytes().unwrap_or_else(own));
+    Some(limits().map(left).fold(available, u64::min))
 }

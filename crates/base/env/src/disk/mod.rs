@@ -9,6 +9,7 @@
 
 mod cache_room;
 mod checksum;
+mod control_groups;
 mod memory;
 mod page_ins;
 mod ranking;

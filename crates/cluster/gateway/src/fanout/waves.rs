@@ -32,6 +32,8 @@ use super::{
 const PACE_PER_PARTITION: Duration = Duration::from_micros(2500);
 /// About a round trip. Waves that came faster would cost more in barriers and messages than they saved in waiting.
 const SHORTEST_PACE: Duration = Duration::from_millis(5);
+/// While nothing queues, no number of partitions makes a search wait longer than this for company.
+const LONGEST_UNLOADED_PACE: Duration = Duration::from_millis(15);
 /// Less than a search takes. It keeps a request that only watches the waves from spinning.
 const LONE_PACE: Duration = Duration::from_millis(1);
 /// With no requests, waves still start this often. It bounds by how much staleness is overstated.
@@ -50,7 +52,8 @@ const LONGEST_OWN_WAIT: Duration = Duration::from_millis(25);
 /// While searches queue anyway, waiting for more company costs them little, and frees the cores that calls take.
 fn pace(partitions: u16, queue_wait: Duration) -> Duration {
     let unloaded = (PACE_PER_PARTITION * partitions.into()).max(SHORTEST_PACE);
-    (unloaded + (queue_wait / 2).min(unloaded)).min(LONGEST_PACE)
+    let loaded = (2 * unloaded).min(LONGEST_PACE);
+    (unloaded.min(LONGEST_UNLOADED_PACE) + queue_wait / 2).min(loaded)
 }
 
 /// Splits a wave's requests evenly into convoys, and starts those.

@@ -97,6 +97,18 @@ impl Merged {
         Self { stages, candidates }
     }
 
+    /// Those of all the candidates, in order.
+    pub fn keys(&self) -> Vec<DocKey> {
+        let mut keys = Vec::from_iter(self.stages.iter().flatten().map(|it| it.key));
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    pub fn set_token_scores(&mut self, score_of: impl Fn(DocKey) -> f32) {
+        self.stages.iter_mut().flatten().for_each(|it| it.token_score = score_of(it.key));
+    }
+
     /// Whether a stage has all the candidates that it may put forward, so that more documents may match.
     pub fn is_cut(&self) -> bool {
         self.stages.iter().any(|best| best.len() == self.candidates)

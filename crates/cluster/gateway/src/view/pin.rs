@@ -135,6 +135,10 @@ impl<'a> Pin<'a> {
         self.seat.wave.requests <= 1
     }
 
+    pub fn wave_number(&self) -> u64 {
+        self.seat.wave.number
+    }
+
     /// It stays the same throughout the attempt, also if a split switches.
     pub fn partitions(&self) -> u16 {
         self.seat.wave.survey.partitions()

@@ -9,7 +9,7 @@ use tidemark_wire::Call;
 use tidemark_wire::shard::{
     AnyPasses, Count, CountWithheld, Describe, EachPasses, ExportPuts, Fetch, Gather, GatherHits, Gathered,
     GetDocument, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups,
-    ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
+    ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages, Rerank,
 };
 
 use super::batches::{Job, Routes};
@@ -24,6 +24,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     );
     routes.add::<Gather>(Search, |call| call.view, gather);
     routes.add::<GatherHits>(Search, |call| call.gather.view, gather_hits);
+    routes.add::<Rerank>(
+        Lookup,
+        |call| call.view,
+        |call, job| job.meter.time(Work::Stage(Index::Token), || job.store.rerank(call, job.stop)),
+    );
     routes.add::<LookUp>(
         Lookup,
         |call| call.view,

@@ -72,6 +72,7 @@ impl Bench {
         let probes = self.store.assignment().1.values().next_back().map(|codebook| codebook.probes(&vector));
         Gather {
             gaps: Default::default(),
+            hints: Default::default(),
             view: View { at: self.store.applied(), seals: self.store.sealed() },
             keyword: None,
             dense: Some(DenseStage::new(vector, probes.into_iter().collect(), false)),

@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, View};
 use tidemark_fields::values_of;
+use tidemark_keyword::{KeywordSegment, unpack_text};
 use tidemark_requests::{
     Candidate, Content, DocumentReply, Fetch, Fetched, GatherHits, Gathered, GetDocument, GetStandings, Held,
     Read, ReadError, ReadReply, Standing,
 };
+use tidemark_segment::undecodable;
 use tidemark_text::{Snippet, Snippets};
 
 use crate::{
@@ -104,10 +106,11 @@ impl Reader<'_> {
 }
 
 /// The candidates with the best token scores. Without token vectors those are all zero, and the one stage's ranks decide.
-fn likeliest(gathered: &Gathered, count: usize) -> Vec<DocKey> {
+fn likeliest(gathered: &Gathered, count: usize, floor: Option<f32>) -> Vec<DocKey> {
     let stages = [&gathered.keyword, &gathered.dense];
     let mut best = Vec::with_capacity(stages.iter().map(|stage| stage.candidates.len()).sum());
     stages.iter().for_each(|stage| best.extend(stage.candidates.iter().zip(0_u32..)));
+    best.retain(|(candidate, _)| floor.is_none_or(|floor| candidate.token_score >= floor));
     let order = |a: &(&Candidate, u32), b: &(&Candidate, u32)| {
         b.0.token_score.total_cmp(&a.0.token_score).then(a.1.cmp(&b.1))
     };
@@ -136,7 +139,9 @@ impl Scoped<'_> {
     ) -> Result<(Gathered, Vec<(DocKey, Fetched)>), ReadError> {
         self.gather_and(gather, stop, lap, |reader, gathered| {
             let (mut fetched, mut bytes) = (Vec::with_capacity(hits.into()), 0);
-            for keys in likeliest(&gathered, hits.into()).chunks(FETCH_BATCH) {
+            // The disk is read only for the hits that the page turns out to have.
+            let with_texts = with_texts && !self.guard.is_memory_short();
+            for keys in likeliest(&gathered, hits.into(), gather.hints.hits_floor).chunks(FETCH_BATCH) {
                 for (&key, found) in keys.iter().zip(reader.find_hits(keys, with_texts)?) {
                     let Some(found) = found else { continue };
                     let packed_text = with_texts.then(|| found.packed_text()).flatten();
@@ -158,11 +163,15 @@ impl Scoped<'_> {
             let mut fetched = Vec::with_capacity(request.keys.len());
             for keys in request.keys.chunks(FETCH_BATCH) {
                 check(stop)?;
-                for found in reader.find_hits(keys, snippets.is_some())? {
-                    let snippet = found
-                        .as_ref()
-                        .zip(snippets.as_mut())
-                        .map(|(found, snippets)| self.snippet(found, snippets, stop));
+                let found = reader.find_hits(keys, snippets.is_some() && !self.guard.is_memory_short())?;
+                let with_snippets = found.iter().flatten().filter(|_| snippets.is_some());
+                let rows = Vec::from_iter(with_snippets.map(|it| (&it.segment.format.text, it.row)));
+                let mut copies = Vec::new();
+                let mut texts = KeywordSegment::packed_texts(&rows, &mut copies).into_iter();
+                for found in found {
+                    let snippet = found.as_ref().zip(snippets.as_mut()).map(|(found, snippets)| {
+                        self.snippet(found, texts.next().expect("each has a text"), snippets, stop)
+                    });
                     let snippet = snippet.transpose()?;
                     fetched.push(found.map(|found| found.fetched(snippet)));
                 }
@@ -174,11 +183,12 @@ impl Scoped<'_> {
     fn snippet(
         &self,
         found: &Found<'_>,
+        packed_text: &[u8],
         snippets: &mut Snippets<'_>,
         stop: &dyn Fn() -> bool,
     ) -> Result<Snippet, Halt> {
         check(stop)?;
-        let text = found.text();
+        let text = unpack_text(packed_text).unwrap_or_else(|_| undecodable("text"));
         let values = |field| values_of(found.segment.format.text.fields(found.row), [field]);
         let [citations] = snippets.citation_field().map(values).unwrap_or_default();
         let citations = Vec::from_iter(citations.iter().map(AsRef::as_ref));

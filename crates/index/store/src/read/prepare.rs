@@ -1,9 +1,16 @@
 //! The first round of a search: this partition's statistics for the query's words.
 
+use std::sync::Arc;
+
 use tidemark_core::View;
 use tidemark_requests::{Prepare, Prepared, ReadError};
 
-use crate::{Scoped, Store, view::check};
+use crate::{Scoped, Store, segment::Segment, view::check};
+
+/// Scoring a row of this many bytes takes several times as long as finding it again by its key.
+const LONG_TOKEN_ROW_BYTES: u64 = 4 << 10;
+/// A segment has up to this many, however few its rows.
+const FILE_BYTES: u64 = 64 << 10;
 
 impl Scoped<'_> {
     pub fn prepare(&self, request: &Prepare, stop: &dyn Fn() -> bool) -> Result<Prepared, ReadError> {
@@ -14,12 +21,18 @@ impl Scoped<'_> {
                 let visible = |place: usize| segments[place].visible_set(commit);
                 self.tally.statistics(query, commit, &texts, visible, &mut || check(stop))
             });
+            let is_long = |oldest: &Arc<Segment<_>>| {
+                oldest.bytes > LONG_TOKEN_ROW_BYTES * u64::from(oldest.rows()) + FILE_BYTES
+            };
             let assignments = &reader.dense.snapshot.assignments;
             let assignment = assignments.at(request.at.dense);
             Ok(Prepared {
                 stamps: reader.stamps(),
                 statistics: statistics.transpose()?,
                 generations: assignment.generations(),
+                codebooks: assignment.fingerprint(&assignments.codebooks),
+                are_tokens_dear: self.guard.is_memory_short()
+                    || reader.token.snapshot.segments.first().is_some_and(is_long),
                 gaps: request.gaps.map(|wanted| reader.oldest_gaps(wanted)).transpose()?.unwrap_or_default(),
             })
         })

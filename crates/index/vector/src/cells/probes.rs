@@ -6,11 +6,14 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::stopping;
 use crate::kernel::{BLOCK_CELLS, Kernel, sum_in_lanes};
 
 pub(crate) const LEVELS: usize = 256;
 const LEVELS_PER_DEVIATION: f32 = 16.0;
 const LEVEL_OF_MEAN: f32 = 64.0;
+/// A hint keeps at least this many cells, which is all that [`stopping::nearness`] reads of the largest codebook.
+const LEAST_HINT_CELLS: usize = 64;
 
 /// Maps one query's scores to levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,7 +68,8 @@ pub struct Probes {
     pub(crate) top: u8,
     /// Every cell at this level or above is listed.
     pub(crate) lowest: u16,
-    /// Each cell with its level.
+    /// Each cell with its level, in the order of their numbers.
+    #[serde(with = "by_gaps")]
     pub(crate) cells: Vec<(u16, u8)>,
 }
 
@@ -95,6 +99,40 @@ impl Probes {
         let lowest = lowest_fitting(&counts, most).max(bound.into());
         cells.retain(|&(_, level)| u16::from(level) >= lowest);
         Self { lowest, cells, ..self }
+    }
+
+    /// Leaves out the cells that so many rounds don't reach.
+    pub(crate) fn for_rounds(&self, rounds: u8) -> Self {
+        let counts = count_levels(self.cells.iter().map(|&(_, level)| level));
+        let (mut lowest, mut cells, mut round) = (u16::from(self.top) + 1, 0, 0);
+        while lowest > self.lowest && (round < rounds || cells < LEAST_HINT_CELLS) {
+            let (levels, scanned) =
+                stopping::next_round(lowest, cells, |at| counts[usize::from(at)] as usize);
+            (lowest, cells, round) = (levels.start, scanned, round + 1);
+        }
+        let lowest = lowest.max(self.lowest);
+        let cells = self.cells.iter().filter(|&&(_, level)| u16::from(level) >= lowest);
+        Self { lowest, cells: cells.copied().collect(), ..*self }
+    }
+}
+
+/// A cell travels as its distance from the one before, which mostly takes one byte.
+mod by_gaps {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(cells: &[(u16, u8)], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut last = 0;
+        let gap = |&(cell, level): &(u16, u8)| (cell.wrapping_sub(std::mem::replace(&mut last, cell)), level);
+        serializer.collect_seq(cells.iter().map(gap))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(u16, u8)>, D::Error> {
+        let (mut cells, mut last) = (Vec::<(u16, u8)>::deserialize(deserializer)?, 0);
+        for (cell, _) in &mut cells {
+            *cell = cell.wrapping_add(last);
+            last = *cell;
+        }
+        Ok(cells)
     }
 }
 

@@ -8,7 +8,11 @@ use tidemark_api::{Op, SearchRequest, Wait, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_sim::{Shape, block_on, filings};
-use tidemark_wire::{Call, shard::Fetch};
+use tidemark_wire::{
+    Call,
+    map::Role,
+    shard::{Fetch, Rerank},
+};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -40,6 +44,46 @@ fn few_pages_need_a_fetch_and_each_is_what_a_lone_search_gets() {
             }
             assert!(fetched <= 8, "{fetched} of 40 pairs fetched from {partitions} partitions");
         });
+    }
+}
+
+#[test]
+fn scouts_and_a_round_for_token_scores_change_no_page() {
+    let pages = |partitions, is_memory_short: bool| {
+        block_on(async {
+            let shape = Shape { voters: 1, gateways: 1, partitions, replicas: 1, ..Shape::default() };
+            let (cluster, client) = loaded(shape).await;
+            if is_memory_short {
+                cluster.bed.disk(&cluster.with_role(Role::Shard)[1]).set_cache_room(0);
+                sleep(seconds(8)).await;
+            }
+            let mut pages = Vec::new();
+            for number in 0..30 {
+                let shortly =
+                    |query| SearchRequest { candidates: Some(10), limit: Some(4), snippets: true, ..query };
+                let pair = [2 * number, 2 * number + 1].map(query).map(shortly);
+                for answer in join_all(pair.clone().map(|it| client.search(it))).await.into_iter().zip(pair) {
+                    let (first, query) = (answer.0.unwrap(), answer.1);
+                    let second =
+                        client.search(SearchRequest { cursor: first.cursor, ..query }).await.unwrap();
+                    let hits = first.hits.into_iter().chain(second.hits);
+                    pages.push(Vec::from_iter(hits.map(|hit| (hit.id, hit.score, hit.scores, hit.snippet))));
+                }
+            }
+            let reranks =
+                cluster.traffic(&client.address).methods.get(&Rerank::METHOD).map_or(0, |it| it.calls_made);
+            assert_eq!(reranks > 0, is_memory_short);
+            pages
+        })
+    };
+    let expected = pages(1, false);
+    assert!(expected.iter().all(|page| page.len() > 4));
+    for (partitions, is_memory_short) in [(16, false), (16, true), (2, true)] {
+        assert_eq!(
+            pages(partitions, is_memory_short),
+            expected,
+            "{partitions} partitions, {is_memory_short}"
+        );
     }
 }
 

@@ -11,7 +11,7 @@ pub(super) struct Board {
     leaders: Vec<Mark>,
     pub followed: usize,
     /// No row with less merit matters.
-    floor: f32,
+    pub floor: f32,
     overtaken: Vec<Mark>,
     /// How many rounds it took part in, once it has stopped.
     pub rounds: Option<u8>,
