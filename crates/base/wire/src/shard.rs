@@ -181,7 +181,7 @@ calls! {
     433 Bulk: ListGroups => ListedGroups;
     437 Bulk: ListRows => ListedRows;
     438 Search: EachPasses => Vec<bool>;
-    445 Search: Rerank => Vec<Option<f32>>;
+    439 Search: Rerank => Vec<Option<f32>>;
 }
 
 // Sent bare.

@@ -1,11 +1,20 @@
 //! The rounds of calls that find the cluster's candidates. Which of them a search makes changes nothing that it finds.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
+use tidemark_core::View;
 use tidemark_wire::shard::{Gather, GatherHits, Gathered, Inquiry, Prepared, Rerank, Scouting, ShardCall};
+use tokio::time::Instant;
 
 use super::{AtHand, Attempt};
-use crate::{error::unavailable, ranking::Merged, view::Failure};
+use crate::{
+    error::unavailable,
+    ranking::Merged,
+    view::{Failure, Wanted},
+};
+
+/// Shards mostly apply even a large seal within a tenth of this.
+const LONGEST_WAIT_FOR_SEALS: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(super) struct Rounds {
@@ -93,6 +102,9 @@ impl Attempt<'_> {
     ) -> Result<(Vec<Gathered>, Merged), Failure> {
         let mut inquiry = Inquiry::new(gather, replies);
         while let Some(round) = inquiry.next_round() {
+            if round.follows_mass_seal && Box::pin(self.outwaits_seals(gather.view)).await {
+                return Err(Failure::Wait);
+            }
             let partitions = Vec::from_iter(round.places.iter().map(|&place| place as u16));
             partitions.iter().for_each(|_| self.metrics.count_extra_call("deeper"));
             inquiry.take(&round, self.pin.ask_each(partitions, &round.gather).await?);
@@ -100,5 +112,15 @@ impl Attempt<'_> {
         let replies = inquiry.into_replies();
         let merged = Merged::of(&replies, gather.candidates);
         Ok((replies, merged))
+    }
+
+    /// Whether a new attempt would be pinned at or past the view's seals. It waits a little for that.
+    async fn outwaits_seals(&self, view: View) -> bool {
+        let Wanted { at, arrived, deadline, .. } = self.plan.wanted;
+        let until = arrived + LONGEST_WAIT_FOR_SEALS.min(deadline.saturating_duration_since(arrived) / 2);
+        at.values().all(Option::is_none)
+            && view.at != view.seals
+            && Instant::now() < until
+            && self.views.readable(view.seals, until).await.is_some()
     }
 }
