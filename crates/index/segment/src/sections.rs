@@ -27,7 +27,8 @@ use crate::{
 /// Version 4 also sets the tombstone's bit in more cases. Version 5 adds sections, such as those of stamps and veils.
 /// Version 6 adds those of an erasure's removals, of versions in columns and of writers' commits. Its keyword rows need
 /// not be in order of length. Version 7 adds those of keyword rows' drafts. In version 8, a vector row's drafts
-/// may include those of lower revisions. Version 9 has no drafts, and its doubts have more causes.
+/// may include those of lower revisions. Version 9 has no drafts, and its doubts have more causes. It has shorter
+/// offsets and token scales, templates for fields, and no whole keys beside vectors.
 const VERSION: u32 = Formats::READABLE.segment as u32;
 const MAGIC: [u8; 4] = *b"TMSG";
 const ALIGNMENT: usize = 64;

@@ -109,7 +109,7 @@ impl Store {
             if is_enough {
                 // By key within a commit, since the rows' own order would favour some cells.
                 live.select_nth_unstable_by_key(wanted, |&row| {
-                    (Reverse(segment.born(row)), segment.catalog.key(row))
+                    (Reverse(segment.born(row)), segment.catalog.identities.mark(row))
                 });
                 live.truncate(wanted);
             }

@@ -10,7 +10,9 @@ use tidemark_requests::Content;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 use tidemark_vector::{DenseSegment, TokenSegment};
 
-pub trait IndexFormat: Format {
+use crate::segment::{Keyed, Keys};
+
+pub trait IndexFormat: Keyed {
     const INDEX: Index;
     /// While nobody searches, a row is merged only into a segment this many times the size of its own.
     const GROWTH: u64;
@@ -19,7 +21,7 @@ pub trait IndexFormat: Format {
     /// Sections of which a search reads only a few scattered rows. They are the first to be left out of memory.
     const COLD_SECTIONS: &[&str];
     /// Sections that ordinary searches never read.
-    const IDLE_SECTIONS: &[&str] = &["s.vcols", "s.vers", "s.revs", "s.ids", "s.idends"];
+    const IDLE_SECTIONS: &[&str] = &["s.vcols", "s.vers", "s.revs", "s.ids", "s.id.at", "s.idends"];
     /// Merging this many bytes takes as long as one more segment adds to a search.
     const VISIT_BYTES: u64;
 
@@ -30,16 +32,14 @@ pub trait IndexFormat: Format {
     fn encode(&self, row: u32) -> Bytes;
 
     /// Whether a client would read the same of two puts' contents.
-    fn is_same(one: &[u8], other: &[u8]) -> bool {
-        one == other
-    }
+    fn is_same(one: &[u8], other: &[u8]) -> bool;
 }
 
 /// Postings and field columns, in one row order.
 pub struct KeywordFormat {
     pub text: KeywordSegment,
     pub fields: FieldsSegment,
-    /// The size of `fields`, which rows share in proportion to their JSON.
+    /// The size of `fields`, which rows share in proportion to their values.
     fields_bytes: usize,
 }
 
@@ -122,6 +122,11 @@ impl Format for KeywordFormat {
     }
 }
 
+impl Keyed for KeywordFormat {
+    /// Sorted pages, groups and samples go through them.
+    const KEYS: Keys = Keys::Whole;
+}
+
 impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
     const COLD_SECTIONS: &[&str] = &["k.texts", "k.fields", "s.keys", "s.vcols", "s.vers", "s.ids"];
@@ -130,11 +135,11 @@ impl IndexFormat for KeywordFormat {
     const VISIT_BYTES: u64 = 2000;
 
     fn read(&self, row: u32) -> Content {
-        Content::Keyword { text: self.text.text(row), fields: self.text.fields(row).into() }
+        Content::Keyword { text: self.text.text(row), fields: self.text.fields(row) }
     }
 
     fn encode(&self, row: u32) -> Bytes {
-        tidemark_keyword::encode(&self.text.text(row), self.text.fields(row))
+        tidemark_keyword::encode(&self.text.text(row), &self.text.fields(row))
     }
 
     fn is_same(one: &[u8], other: &[u8]) -> bool {
@@ -142,9 +147,15 @@ impl IndexFormat for KeywordFormat {
     }
 }
 
+impl Keyed for DenseSegment {
+    /// For moves between codebooks, and the ties of a zero vector.
+    const KEYS: Keys = Keys::Marks;
+}
+
 impl IndexFormat for DenseSegment {
     const INDEX: Index = Index::Dense;
-    const COLD_SECTIONS: &[&str] = &["s.keys", "s.vcols", "s.vers", "s.ids", "s.idends"];
+    const COLD_SECTIONS: &[&str] =
+        &["s.keys", "s.marks", "s.vcols", "s.vers", "s.ids", "s.id.at", "s.idends"];
     /// Rows are small, and each segment adds to the cost of every probe.
     const GROWTH: u64 = 3;
     const VISIT_BYTES: u64 = 1000;
@@ -162,9 +173,13 @@ impl IndexFormat for DenseSegment {
     }
 }
 
+impl Keyed for TokenSegment {
+    const KEYS: Keys = Keys::Nothing;
+}
+
 impl IndexFormat for TokenSegment {
     const INDEX: Index = Index::Token;
-    const COLD_SECTIONS: &[&str] = &["t.data", "s.keys", "s.vcols", "s.vers", "s.ids", "s.idends"];
+    const COLD_SECTIONS: &[&str] = &["t.data", "s.keys", "s.vcols", "s.vers", "s.ids", "s.id.at", "s.idends"];
     /// Rows are only looked up, which takes no longer with more segments.
     const GROWTH: u64 = 8;
     /// It spares each row one or two rewritings, for twice as many files: see `journal/bytes-of-a-write.md`.
@@ -173,6 +188,10 @@ impl IndexFormat for TokenSegment {
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vectors(row))
+    }
+
+    fn is_same(one: &[u8], other: &[u8]) -> bool {
+        tidemark_vector::is_same_tokens(one, other)
     }
 
     fn encode(&self, row: u32) -> Bytes {

@@ -24,7 +24,7 @@ pub use dense::{
     TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
-pub use token::{MaxSim, TokenSegment, encode_tokens, encode_tokens_in, reduce_tokens};
+pub use token::{MaxSim, TokenSegment, encode_tokens, encode_tokens_in, is_same_tokens, reduce_tokens};
 pub use train::{Brake, Corpus, Policy, Sample, Settler, Trainer, filing_backlog, train};
 
 /// Reads bytes in place as a slice of little-endian entries.

@@ -120,8 +120,7 @@ impl Decoded {
         } else if let Ok(segment) = DenseSegment::open(sections) {
             self.vectors.extend((0..segment.rows()).flat_map(|row| segment.vector(row).to_floats()));
         } else if let Ok(segment) = TokenSegment::open(sections) {
-            let rows = sections.get("t.bounds").expect("it has opened").len() / 8 - 1;
-            self.vectors.extend((0..rows as u32).flat_map(|row| segment.vectors(row).to_floats()));
+            self.vectors.extend((0..segment.rows()).flat_map(|row| segment.vectors(row).to_floats()));
         }
     }
 }

@@ -3,11 +3,11 @@
 use std::{io, ops::Range};
 
 use bytes::Bytes;
-use tidemark_segment::SectionWriter;
+use tidemark_segment::{SectionWriter, Strings};
 use tidemark_text::{Mark, Marks, Words};
 
 use super::{
-    Column, FIELDS, Lengths, TEXTS,
+    Lengths, StoredFields, TEXTS,
     dictionary::{DictionaryWriter, Spelling},
     mark_word,
     vocabulary::Vocabulary,
@@ -194,8 +194,8 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     }
     filings.sort_unstable_by_key(|filing| (filing.length, filing.place));
     let lengths = Lengths::write(&Vec::from_iter(filings.iter().map(|filing| filing.length)), out)?;
-    Column::write(FIELDS, filings.iter().map(|filing| filing.fields.as_bytes()), out)?;
-    Column::write(TEXTS, filings.iter().map(|filing| filing.frame), out)?;
+    StoredFields::write(filings.iter().map(|filing| filing.fields), out)?;
+    Strings::write(TEXTS, filings.iter().map(|filing| filing.frame), out)?;
 
     let order = texts.vocabulary.sorted();
     // The keys are gathered now, while the sort has left them in the cache.

@@ -4,10 +4,10 @@
 
 use std::io;
 
-use tidemark_segment::{Origin, SectionWriter};
+use tidemark_segment::{Origin, SectionWriter, Strings};
 
 use super::{
-    Column, FIELDS, KeywordSegment, Lengths, TEXTS,
+    KeywordSegment, Lengths, StoredFields, TEXTS,
     dictionary::{DictionaryWriter, Entries, Entry, Spelling},
     moving::Moving,
     order::{self, LEAST_TILED_ROWS, SortKeys},
@@ -36,8 +36,9 @@ pub(super) fn merge(
         order::tile(&mut origins, &lengths, &keys);
     }
     let lengths = Lengths::write(&Vec::from_iter(origins.iter().map(length)), out)?;
-    Column::merge(FIELDS, &origins, |origin| &source(origin).fields, out)?;
-    Column::merge(TEXTS, &origins, |origin| &source(origin).texts, out)?;
+    let fields = Vec::from_iter(inputs.iter().map(|&(input, rows)| (&input.fields, rows)));
+    StoredFields::merge(&fields, &origins, out)?;
+    Strings::merge(TEXTS, &origins, |origin| &source(origin).texts, out)?;
     let segments = Vec::from_iter(inputs.iter().map(|input| input.0));
     wide(
         #[inline(always)]

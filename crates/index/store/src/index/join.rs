@@ -107,8 +107,9 @@ impl WarmTombstones {
 impl SortedFile {
     pub fn new(index: Index, sections: &Sections, cooled: Commit) -> Result<Self, Damaged> {
         let catalog = Catalog::open(sections)?;
-        let (keys, mut row_counts) = (catalog.keys().iter().copied().map(DocKey), [0; PARTS]);
-        keys.clone().for_each(|key| row_counts[part_of(key)] += 1);
+        let (keys, mut row_counts) =
+            (Vec::from_iter((0..catalog.rows()).map(|row| catalog.key(row))), [0; PARTS]);
+        keys.iter().for_each(|&key| row_counts[part_of(key)] += 1);
         let mut total = 0;
         let mut places = row_counts.map(|count| {
             total += count;

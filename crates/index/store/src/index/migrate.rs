@@ -37,7 +37,7 @@ use crate::{
     Store, StoreConfig, StoreError,
     formats::{self, KeywordFormat, PART_BYTES},
     retention::Retention,
-    segment::{Catalog, Merge, Segment},
+    segment::{Catalog, Keyed, Keys, Merge, Segment},
     table::Ordinal,
 };
 
@@ -141,7 +141,7 @@ impl Migrator<'_> {
             if index != Index::Keyword {
                 return Ok(None);
             }
-            let rows = Catalog::open(&sections).map_err(StoreError::damaged(&path))?.keys().len() as u32;
+            let rows = Catalog::open(&sections).map_err(StoreError::damaged(&path))?.rows();
             Ok(Some(File { is_old: !tidemark_keyword::has_rules_in_force(&sections), path, sections, rows }))
         })?
     }
@@ -260,6 +260,10 @@ struct Part {
     format: KeywordFormat,
     /// For each of its rows, that row in the old file.
     old_rows: Vec<u32>,
+}
+
+impl Keyed for OldKeyword {
+    const KEYS: Keys = KeywordFormat::KEYS;
 }
 
 impl Format for OldKeyword {

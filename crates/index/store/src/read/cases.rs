@@ -143,7 +143,8 @@ impl<'a> Search<'a> {
                     check(search.stop)?;
                     let Some(mut found) = search.find(*place, row)? else { continue };
                     if let Some(name) = name {
-                        let [titles] = values_of(found.segment.format.text.fields(row), [&roles.title]);
+                        let fields = found.segment.format.text.fields(row);
+                        let [titles] = values_of(&fields, [&roles.title]);
                         let each = titles.iter().map(|title| name.likeness(title));
                         found.case.likeness =
                             each.max_by(|a, b| a.anywhere.total_cmp(&b.anywhere)).unwrap_or_default();
@@ -251,8 +252,8 @@ impl<'a> Search<'a> {
             {
                 continue;
             }
-            let [titles, citations, dates] =
-                values_of(segment.format.text.fields(row), [&roles.title, &roles.citation, &roles.date]);
+            let fields = segment.format.text.fields(row);
+            let [titles, citations, dates] = values_of(&fields, [&roles.title, &roles.citation, &roles.date]);
             if !self.meets_operators(segment, row, || [&titles[..], &citations].concat().join(", "))? {
                 continue;
             }

@@ -61,7 +61,7 @@ impl Found<'_> {
             revisions: self.versions.map(|version| version.revision),
             stamp,
             first_stamp: PutStamp(stamp.0.saturating_sub(self.segment.first_put(self.row).stamp_rise)),
-            fields: self.segment.format.text.fields(self.row).into(),
+            fields: self.segment.format.text.fields(self.row),
             snippet,
             packed_text: None,
         }
@@ -189,8 +189,9 @@ impl Scoped<'_> {
     ) -> Result<Snippet, Halt> {
         check(stop)?;
         let text = unpack_text(packed_text).unwrap_or_else(|_| undecodable("text"));
-        let values = |field| values_of(found.segment.format.text.fields(found.row), [field]);
-        let [citations] = snippets.citation_field().map(values).unwrap_or_default();
+        let fields =
+            snippets.citation_field().map(|field| (found.segment.format.text.fields(found.row), field));
+        let [citations] = fields.as_ref().map(|(json, field)| values_of(json, [field])).unwrap_or_default();
         let citations = Vec::from_iter(citations.iter().map(AsRef::as_ref));
         let Some(_room) = self.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)? else {
             return Ok(snippets.of(&text, &citations, &mut || check(stop))?);

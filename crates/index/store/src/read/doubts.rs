@@ -133,7 +133,7 @@ impl Reader<'_> {
         if let Some((born, version)) = text {
             let (segment, row) = self.keyword.row(ordinal, born)?;
             let stored = &segment.format.text;
-            listed.text = Some((version, Digest::of(&stored.text(row), stored.fields(row))));
+            listed.text = Some((version, Digest::of(&stored.text(row), &stored.fields(row))));
             listed.id = Some(segment.catalog.id(row).into());
         } else if let Some((index, born)) = vector.filter(|_| listed.id.is_none()) {
             listed.id = Some(with_index!(self, index, |pinned| pinned

@@ -34,7 +34,7 @@ impl Scoped<'_> {
             found.iter().flatten().for_each(|&it| text(it).prefetch_row(it.row, false));
             let facts = |found: Option<Location>| {
                 check(stop)?;
-                Ok(found.map(|it| Facts::of(text(it).fields(it.row), roles)))
+                Ok(found.map(|it| Facts::of(&text(it).fields(it.row), roles)))
             };
             found.into_iter().map(facts).collect()
         })

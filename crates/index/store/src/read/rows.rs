@@ -129,7 +129,7 @@ impl Reader<'_> {
         let described = rows.into_iter().map(|(version, segment, row, fields)| {
             let text = segment.format.text.text(row);
             *bytes += id.len() + text.len();
-            ReadableRow { version, fields: fields.into(), digest: Digest::of(&text, fields) }
+            ReadableRow { version, digest: Digest::of(&text, &fields), fields }
         });
         Some(FilingRows { key, rows: described.collect(), id })
     }

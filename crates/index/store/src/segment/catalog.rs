@@ -1,16 +1,13 @@
 //! The store's own sections of a segment: whose each row is, and the deletes and facts of the segment's commits.
 
-use std::{
-    io::{self, Write},
-    ops::Range,
-};
+use std::io::{self, Write};
 
 use tidemark_core::{Commit, DocKey, FilingFact, Veil};
 use tidemark_requests::Removal;
-use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
-use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
+use tidemark_segment::{Damaged, SectionWriter, Sections};
+use zerocopy::{FromBytes, IntoBytes};
 
-use super::{CommitList, versions::VersionSections, written::WrittenSections};
+use super::{CommitList, identities::Identities, versions::VersionSections, written::WrittenSections};
 use crate::{
     table::{Version, packed::PackedCommit},
     tombstones::{Carried, TombstoneSection},
@@ -48,11 +45,9 @@ pub(super) fn write_each<T>(
 
 pub struct Catalog {
     pub span: Span,
-    keys: Paged,
+    pub identities: Identities,
     versions: VersionSections,
     pub written: WrittenSections,
-    id_ends: Paged,
-    ids: Paged,
     pub tombstones: TombstoneSection,
     /// Only earlier releases made any.
     pub veils: CommitList<Veil>,
@@ -62,96 +57,66 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// Each of the three iterators gives the rows in the format's order.
-    /// The segment also needs a [`TombstoneSection`].
+    /// `versions` gives the rows in the format's order. The segment also needs [`Identities`] and a [`TombstoneSection`].
     pub fn write<'a>(
         span: Span,
-        keys: impl Iterator<Item = DocKey>,
         versions: impl Iterator<Item = &'a Version>,
-        ids: impl ExactSizeIterator<Item = &'a [u8]>,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
         out.section("s.span", [PackedCommit::from(span.first), span.last.into()].as_bytes())?;
-        out.begin("s.keys")?;
-        write_each(keys, &mut *out, |key, buffer| buffer.extend_from_slice(&key.0))?;
-
-        VersionSections::write(versions, out)?;
-
-        out.begin("s.ids")?;
-        let (mut id_ends, mut end) = (Vec::with_capacity(ids.len()), 0);
-        write_each(ids, &mut *out, |id, buffer| {
-            buffer.extend_from_slice(id);
-            end += id.len();
-            id_ends.push(U32::new(end as u32));
-        })?;
-        u32::try_from(end).map_err(io::Error::other)?;
-        out.section("s.idends", id_ends.as_bytes())
+        VersionSections::write(versions, out)
     }
 
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {
         let [first, last] = <[PackedCommit; 2]>::read_from_bytes(&sections.get("s.span")?)
             .map_err(|_| Damaged::Malformed("s.span"))?;
-        let catalog = Self {
+        Ok(Self {
             span: Span { first: first.get(), last: last.get() },
-            keys: sections.paged("s.keys")?,
+            identities: Identities::open(sections)?,
             versions: VersionSections::open(sections)?,
             written: WrittenSections::open(sections),
-            id_ends: sections.paged("s.idends")?,
-            ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
             veils: CommitList::open(sections),
             facts: CommitList::open(sections),
             removals: CommitList::open(sections),
             carried: CommitList::open(sections),
-        };
-        let fits = catalog.id_ends.len() == catalog.rows() * size_of::<U32>();
-        if fits { Ok(catalog) } else { Err(Damaged::Malformed("catalog")) }
+        })
     }
 
-    fn rows(&self) -> usize {
-        self.keys.count::<DocKey>()
+    pub fn rows(&self) -> u32 {
+        self.identities.rows()
     }
 
+    /// Of a keyword segment.
     pub fn keys(&self) -> &[[u8; 16]] {
-        self.keys.read_all().as_chunks().0
-    }
-
-    pub fn keys_of(&self, rows: std::ops::Range<u32>) -> &[[u8; 16]] {
-        self.keys.entries(rows.start as usize..rows.end as usize)
+        self.identities.keys()
     }
 
     /// Every row's version.
     pub fn versions(&self) -> Result<Vec<Version>, Damaged> {
-        self.versions.read(self.rows())
+        self.versions.read(self.rows() as usize)
     }
 
+    #[inline]
     pub fn key(&self, row: u32) -> DocKey {
-        DocKey(*self.keys.entry(row as usize))
-    }
-
-    fn id_span(&self, row: u32) -> Range<usize> {
-        self.id_ends.span(row as usize, |end: &U32| end.get() as usize)
+        self.identities.key(row)
     }
 
     pub fn prefetch_id_end(&self, row: u32) {
-        self.id_ends.prefetch(row as usize * size_of::<U32>()..(row as usize + 1) * size_of::<U32>());
+        self.identities.prefetch_id_end(row);
     }
 
     pub fn prefetch_id(&self, row: u32) {
-        self.ids.prefetch(self.id_span(row));
+        self.identities.prefetch_id(row);
     }
 
     pub fn id(&self, row: u32) -> &str {
-        str::from_utf8(self.id_bytes(row)).unwrap_or_else(|_| undecodable("id"))
+        self.identities.id(row)
     }
 
-    pub fn id_bytes(&self, row: u32) -> &[u8] {
-        self.ids.read(self.id_span(row))
-    }
-
-    /// The mean over all rows, since ids are short and finding one's length would miss the cache.
+    /// The mean over all rows.
     pub fn row_bytes(&self) -> u64 {
         let versions = self.versions.bytes() + self.written.bytes();
-        ((self.keys.len() + versions + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
+        (self.identities.row_bytes() + versions / self.rows() as usize) as u64
     }
 }

@@ -8,7 +8,9 @@ use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, CommitList, Segment, Span, Written, written::WrittenSections};
+use super::{
+    Catalog, CommitList, Keyed, Segment, Span, Written, identities::Identities, written::WrittenSections,
+};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
@@ -40,7 +42,7 @@ impl NewSeals {
 }
 
 /// Makes a segment in memory.
-pub fn build<F: Format>(
+pub fn build<F: Keyed>(
     span: Span,
     rows: &[NewRow<'_>],
     NewSeals { tombstones, facts, removals, carried }: &NewSeals,
@@ -52,9 +54,8 @@ pub fn build<F: Format>(
     let sections = Sections::in_memory(expected_bytes, |mut out| {
         order = F::build(&contents, &mut out)?;
         let ordered = order.iter().map(|&place| &rows[place as usize]);
-        let (keys, ids) =
-            (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| row.put.id.as_bytes()));
-        Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
+        Identities::write(F::KEYS, ordered.clone().map(|row| (&row.put.key, &*row.put.id)), &mut out)?;
+        Catalog::write(span, ordered.clone().map(|row| row.version), &mut out)?;
         WrittenSections::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
@@ -81,10 +82,6 @@ pub struct Blanks {
 }
 
 impl Blanks {
-    fn has(&self, input: usize, row: u32) -> bool {
-        input == 0 && self.rows.binary_search(&row).is_ok()
-    }
-
     fn build<F: Format>(&self) -> io::Result<F> {
         let mut bytes = Vec::new();
         let mut out = SectionWriter::new(&mut bytes);
@@ -110,7 +107,7 @@ pub struct Merge<'a, F> {
     origins: Vec<Origin>,
 }
 
-impl<'a, F: Format> Merge<'a, F> {
+impl<'a, F: Keyed> Merge<'a, F> {
     pub fn new(inputs: &'a [Arc<Segment<F>>], retention: &'a Retention) -> Self {
         let death_counts = inputs.iter().map(|input| input.death_count()).collect();
         Self {
@@ -134,7 +131,7 @@ impl<'a, F: Format> Merge<'a, F> {
                 .collect()
         };
         let mut kept: Vec<Vec<u32>> = self.inputs.iter().map(visible).collect();
-        kept[0].retain(|&row| !self.blanks.has(0, row));
+        kept[0].retain(|row| self.blanks.rows.binary_search(row).is_err());
         let mut formats: Vec<_> =
             self.inputs.iter().zip(&kept).map(|(input, rows)| (&input.format, &rows[..])).collect();
         let blank_rows = Vec::from_iter(0..self.blanks.rows.len() as u32);
@@ -148,14 +145,11 @@ impl<'a, F: Format> Merge<'a, F> {
         let versions = self.inputs.iter().map(|input| input.catalog.versions());
         let versions: Vec<_> = versions.collect::<Result<_, _>>().map_err(io::Error::other)?;
         let rows = || self.origins.iter().map(|origin| (origin.segment as usize, origin.row));
-        let keys = rows().map(|(input, row)| self.inputs[input].catalog.key(row));
-        let id = |(input, row)| {
-            if self.blanks.has(input, row) { &[] } else { self.inputs[input].catalog.id_bytes(row) }
-        };
-        let ids = rows().map(id);
+        let identities = Vec::from_iter(self.inputs.iter().map(|input| &input.catalog.identities));
+        Identities::merge(F::KEYS, &identities, &self.origins, &self.blanks.rows, &mut out)?;
         let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
-        Catalog::write(span, keys, versions, ids, &mut out)?;
+        Catalog::write(span, versions, &mut out)?;
         let written =
             rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].first_put(row)));
         WrittenSections::write(written, &mut out)?;

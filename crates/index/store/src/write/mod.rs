@@ -7,7 +7,7 @@ use std::sync::Arc;
 pub use keyword::{Built, Decided};
 
 use tidemark_core::{
-    Commit, DocKey, Index,
+    Commit, Index,
     record::{Changes, Put, Record},
 };
 use tidemark_vector::{Crew, DenseSegment, Moved};
@@ -136,8 +136,8 @@ fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moved: &Moved)
     let mut found = MovedRows::default();
     for segment in snapshot.segments.iter() {
         let rows = moved.rows(&segment.format);
-        let keys = rows.clone().zip(segment.catalog.keys_of(rows));
-        let rows = keys.filter(|&(_, &key)| moved.contains(DocKey(key))).map(|(row, _)| row);
+        let marks = rows.clone().zip(segment.catalog.identities.marks(rows));
+        let rows = marks.filter(|&(_, mark)| moved.contains(mark.lowest_key())).map(|(row, _)| row);
         for row in rows.filter(|&row| segment.is_visible(row, snapshot.applied.commit)) {
             let put = segment.put(row, table, snapshot.applied.commit);
             found.push(put.expect("the newest commit is readable"), segment.written(row));

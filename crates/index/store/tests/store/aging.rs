@@ -5,7 +5,7 @@ use tidemark_segment::{SectionWriter, Sections};
 
 const FOLDER: &str = "store/keyword";
 /// The sections of the texts and fields. Those of the store begin with `s.`, and all others follow from the texts.
-const STORED: [&str; 4] = ["k.texts", "k.t.ends", "k.fields", "k.f.ends"];
+const STORED: [&str; 6] = ["k.texts", "k.t.at", "k.fields", "k.f.at", "k.names", "k.n.at"];
 
 /// Leaves each segment nothing that a search could use, so whatever is found afterwards has been rebuilt.
 pub fn age_keyword_files(disk: &MemoryDisk) {

@@ -1,4 +1,4 @@
-//! One document's token vectors as bytes: a header, a scale for each vector, then the vectors.
+//! One document's token vectors as bytes: a header, a [scale](super::scales) for each vector, then the vectors.
 //!
 //! Vectors take a byte a dimension. Where one large value would make that too coarse for the promised
 //! error bound, the whole document takes two. A cluster with fewer [`TokenBits`] stores [`packed`] levels. Each
@@ -8,21 +8,25 @@ use bytes::Bytes;
 use tidemark_core::{Levels, TokenBits, limits::MAX_DIMS, round_to_bytes};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned,
-    little_endian::{F32, I16, U16},
+    little_endian::{I16, U16},
 };
 
-use super::packed;
+use super::{packed, scales::Scales};
 use crate::{
     InvalidVector, Vectors, check, entries,
     quantize::{peak_scale, rounded, wide_scale},
 };
 
-#[derive(Clone, Copy, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct Header {
     dims: U16,
-    form: Form,
+    /// A [`Form`], perhaps with [`SHORT_SCALES`].
+    form: u8,
 }
+
+/// No release up to 0.5.0 sets it.
+const SHORT_SCALES: u8 = 0x80;
 
 /// What each value of a document's vectors takes.
 #[derive(Clone, Copy, PartialEq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -78,13 +82,33 @@ pub fn reduce_tokens(bits: TokenBits, content: &Bytes) -> Bytes {
     reduced.unwrap_or_else(|| content.clone())
 }
 
+/// Whether two contents were made of the same vectors, though one may be from a release that had only whole scales.
+pub fn is_same_tokens(one: &[u8], other: &[u8]) -> bool {
+    let as_of_today = |content| {
+        let Document { dims, form, scales, rows } = Document::read(content)?;
+        let mut floats = Vec::new();
+        scales.append_to(&mut floats);
+        Some((head(dims, form, &floats), rows))
+    };
+    one == other || as_of_today(one).is_some_and(|one| Some(one) == as_of_today(other))
+}
+
+/// A content up to its rows, with room for them.
+fn head(dims: usize, form: Form, scales: &[f32]) -> Vec<u8> {
+    let base = Scales::base_of(scales);
+    let bytes = size_of::<Header>() + Scales::bytes(base.is_some(), scales.len());
+    let mut content = Vec::with_capacity(bytes + scales.len() * form.row_bytes(dims));
+    let form = form as u8 | base.map_or(0, |_| SHORT_SCALES);
+    content.extend_from_slice(Header { dims: (dims as u16).into(), form }.as_bytes());
+    Scales::write(base, scales, &mut content);
+    content
+}
+
 /// Gives nothing at eight bits.
 fn pack(bits: TokenBits, values: &[f32], dims: usize) -> Option<Bytes> {
     let Levels { rows, scales } = bits.levels(values, dims)?;
     let form = [Form::TwoBits, Form::FourBits, Form::SixBits].into_iter().find(|form| form.bits() == bits)?;
-    let mut content = Header { dims: (dims as u16).into(), form }.as_bytes().to_vec();
-    content.reserve_exact(scales.len() * (size_of::<F32>() + form.row_bytes(dims)));
-    content.extend(scales.iter().flat_map(|scale| scale.to_le_bytes()));
+    let mut content = head(dims, form, &scales);
     packed::pack(&rows, bits, &mut content);
     Some(content.into())
 }
@@ -95,56 +119,40 @@ pub fn encode_tokens(values: &[f32], dims: usize) -> Result<Bytes, InvalidVector
 }
 
 fn in_bytes(values: &[f32], dims: usize) -> Bytes {
-    let encode = |form: Form| {
-        let row_bytes = form.row_bytes(dims);
-        let count = values.len() / dims;
-        let mut content = Header { dims: (dims as u16).into(), form }.as_bytes().to_vec();
-        content.resize(size_of::<Header>() + count * (size_of::<F32>() + row_bytes), 0);
-        let (scales, rows) = content[size_of::<Header>()..].split_at_mut(count * size_of::<F32>());
-        for ((row, scale), out) in
-            values.chunks(dims).zip(scales.as_chunks_mut().0).zip(rows.chunks_mut(row_bytes))
-        {
-            *scale = if form == Form::OneByte { write_narrow(row, out)? } else { write_wide(row, out) }
-                .to_le_bytes();
-        }
-        Some(content.into())
+    let encode = |form: Form, scale: fn(&[f32]) -> f32, write: fn(&[f32], f32, &mut [u8]) -> bool| {
+        let scales = Vec::from_iter(values.chunks(dims).map(scale));
+        let mut content = head(dims, form, &scales);
+        let start = content.len();
+        content.resize(start + scales.len() * form.row_bytes(dims), 0);
+        let mut rows = values.chunks(dims).zip(scales).zip(content[start..].chunks_mut(form.row_bytes(dims)));
+        rows.all(|((row, scale), out)| write(row, scale, out)).then(|| content.into())
     };
-    encode(Form::OneByte).or_else(|| encode(Form::TwoBytes)).expect("two bytes always suffice")
+    encode(Form::OneByte, |row| peak_scale(row, i8::MAX.into()), round_to_bytes)
+        .or_else(|| encode(Form::TwoBytes, wide_scale, write_wide))
+        .expect("two bytes always suffice")
 }
 
-/// Returns the scale, or nothing if a byte a dimension is too coarse.
-fn write_narrow(row: &[f32], out: &mut [u8]) -> Option<f32> {
-    let scale = peak_scale(row, i8::MAX.into());
-    round_to_bytes(row, scale, out).then_some(scale)
-}
-
-fn write_wide(row: &[f32], out: &mut [u8]) -> f32 {
-    let scale = wide_scale(row);
-    out.as_chunks_mut()
-        .0
-        .iter_mut()
-        .zip(rounded(row, scale))
-        .for_each(|(out, value)| *out = value.to_le_bytes());
-    scale
+fn write_wide(row: &[f32], scale: f32, out: &mut [u8]) -> bool {
+    let out = out.as_chunks_mut().0.iter_mut();
+    out.zip(rounded(row, scale)).for_each(|(out, value)| *out = value.to_le_bytes());
+    true
 }
 
 /// A document's content, read in place.
 pub(crate) struct Document<'a> {
     dims: usize,
     form: Form,
-    scales: &'a [F32],
+    scales: Scales<'a>,
     rows: &'a [u8],
 }
 
 impl<'a> Document<'a> {
     pub fn read(content: &'a [u8]) -> Option<Self> {
-        let (header, body) = Header::try_read_from_prefix(content).ok()?;
-        let dims = usize::from(header.dims.get());
-        let row_bytes = header.form.row_bytes(dims);
-        let (scales, rows) =
-            <[F32]>::ref_from_prefix_with_elems(body, body.len() / (size_of::<F32>() + row_bytes)).ok()?;
-        let whole = (1..=MAX_DIMS).contains(&dims) && rows.len() == scales.len() * row_bytes;
-        whole.then_some(Self { dims, form: header.form, scales, rows })
+        let (header, body) = Header::ref_from_prefix(content).ok()?;
+        let dims = Some(usize::from(header.dims.get())).filter(|dims| (1..=MAX_DIMS).contains(dims))?;
+        let form = Form::try_read_from_bytes(&[header.form & !SHORT_SCALES]).ok()?;
+        let (scales, rows) = Scales::read(header.form & SHORT_SCALES != 0, body, form.row_bytes(dims))?;
+        Some(Self { dims, form, scales, rows })
     }
 
     /// Whether [`Self::widen`] gives levels, which only a rotated query can be multiplied with.
@@ -168,12 +176,12 @@ impl<'a> Document<'a> {
             *values = values.chunks(stored).flat_map(|row| row.iter().copied().chain([0, 0])).collect();
         }
         scales.clear();
-        scales.extend(self.scales.iter().map(|scale| scale.get()));
+        self.scales.append_to(scales);
     }
 
     pub fn is_blank(&self) -> bool {
         match self.is_rotated() {
-            true => self.scales.iter().all(|scale| scale.get() == 0.0),
+            true => self.scales.are_zero(),
             false => self.rows.iter().all(|&byte| byte == 0),
         }
     }
@@ -187,5 +195,53 @@ impl<'a> Document<'a> {
         }
         let rows = values.chunks(self.dims.next_multiple_of(4));
         Vectors::new(rows.flat_map(|row| &row[..self.dims]).copied(), scales)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DIMS: usize = 32;
+
+    /// Each vector is `step` times as long as the one before.
+    fn vectors(count: usize, step: f32) -> Vec<f32> {
+        (0..count * DIMS).map(|place| (place as f32 * 0.7).sin() * step.powi((place / DIMS) as i32)).collect()
+    }
+
+    /// As 0.5.0 encoded them.
+    fn with_whole_scales(values: &[f32]) -> Vec<u8> {
+        let scales = Vec::from_iter(values.chunks(DIMS).map(|row| peak_scale(row, 127)));
+        let mut rows = vec![0; values.len()];
+        for ((row, &scale), out) in values.chunks(DIMS).zip(&scales).zip(rows.chunks_mut(DIMS)) {
+            assert!(round_to_bytes(row, scale, out));
+        }
+        [&[DIMS as u8, 0, 1], scales.as_bytes(), &rows].concat()
+    }
+
+    fn floats(content: &[u8]) -> Vec<f32> {
+        Document::read(content).unwrap().vectors().to_floats().concat()
+    }
+
+    #[test]
+    fn short_scales_give_the_vectors_that_whole_ones_did_and_are_the_same_put() {
+        for (step, bytes) in [(1.01, 4 + 34 * 15), (2.0, 4 + 34 * 15), (2.5, 3 + 36 * 15), (0.0, 3 + 36 * 15)]
+        {
+            let values = vectors(15, step);
+            let (content, earlier) = (encode_tokens(&values, DIMS).unwrap(), with_whole_scales(&values));
+            assert_eq!(content.len(), bytes);
+            for (now, before) in floats(&content).into_iter().zip(floats(&earlier)) {
+                assert!((now - before).abs() <= before.abs() / 8000.0, "{now} for {before}");
+            }
+            assert!(is_same_tokens(&content, &earlier) && is_same_tokens(&earlier, &content));
+            let longer = Vec::from_iter(values.iter().map(|value| value * 1.001));
+            assert!(!is_same_tokens(&encode_tokens(&longer, DIMS).unwrap(), &earlier));
+        }
+    }
+
+    #[test]
+    fn vectors_that_are_read_and_put_again_stay_as_they_were() {
+        let content = encode_tokens(&vectors(200, 1.03), DIMS).unwrap();
+        assert_eq!(encode_tokens(&floats(&content), DIMS).unwrap(), content);
     }
 }
