@@ -26,8 +26,7 @@ pub fn run(corpus: &Corpus) {
     let tally = Tally::rebuild(Commit::ZERO, &[&old], |_| FixedBitSet::from_iter(0..old.rows() as usize));
     let mut dying: Vec<u32> = (0..old.rows()).collect();
     let random = &mut StdRng::seed_from_u64(1);
-    let [mut encoding, mut unpacking, mut building, mut births, mut deaths, mut counting] =
-        [Duration::ZERO; 6];
+    let [mut encoding, mut unpacking, mut building, mut reading, mut counting] = [Duration::ZERO; 5];
     let mut merging = [Duration::ZERO; TIERS];
     let mut tiers: [Vec<KeywordSegment>; TIERS + 1] = Default::default();
     let (mut text_bytes, mut content_bytes) = (0, 0);
@@ -42,11 +41,10 @@ pub fn run(corpus: &Corpus) {
         content_bytes += contents.iter().map(|content| content.len()).sum::<usize>();
         let segment = timed(&mut building, || build(&contents));
         let commit_of = |row| row as usize % COMMITS as usize;
-        let changes = timed(&mut births, || tally.births(&segment, COMMITS as usize, commit_of));
-        for (commit, mut change) in (step * COMMITS + 1..).zip(changes) {
-            let mut victim = || dying.swap_remove(random.random_range(0..dying.len()));
-            let died = Vec::from_iter((0..PUTS / COMMITS).map(|_| (&old, victim())));
-            timed(&mut deaths, || change.add_deaths(&died));
+        let mut victim = || (&old, dying.swap_remove(random.random_range(0..dying.len())));
+        let died = [(); COMMITS as usize].map(|()| Vec::from_iter((0..PUTS / COMMITS).map(|_| victim())));
+        let changes = timed(&mut reading, || tally.changes(&segment, commit_of, &died));
+        for (commit, change) in (step * COMMITS + 1..).zip(changes) {
             timed(&mut counting, || tally.apply(Commit(commit), &change));
         }
         tiers[0].push(segment);
@@ -73,8 +71,8 @@ pub fn run(corpus: &Corpus) {
         each(unpacking),
         each(building)
     );
-    let [births, deaths, counting] = [births, deaths, counting].map(each);
-    println!("statistics: a birth {births:.1} µs, a death {deaths:.1} µs, counting both {counting:.1} µs");
+    let [reading, counting] = [reading, counting].map(each);
+    println!("statistics of a birth and a death: reading {reading:.1} µs, counting {counting:.1} µs");
     for (tier, time) in (1..).zip(merging) {
         println!("merge into {} rows {:.1} µs", PUTS * (FAN_IN as u64).pow(tier), each(time));
     }

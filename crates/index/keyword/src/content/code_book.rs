@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use foldhash::HashMap;
 use tidemark_segment::prefetch;
 
-use crate::head::head_of;
+use crate::{head::head_of, word_key::WordKey};
 
 /// A line for each gap, with its bytes and its marks in hexadecimal; an empty line; and a line for each spelling.
 const LINES: &str = include_str!("legal.codes");
@@ -114,6 +114,8 @@ pub(crate) struct CodeBook {
     pub(super) spellings: Heads,
     /// A spelling's word is its letters and digits in lower case. So `Court` and `court` have one, and `U.S.` has `us`.
     pub words: Heads,
+    /// By word.
+    pub keys: Vec<WordKey>,
     word_of: Box<[u16; CODES]>,
     pub(super) gaps: [Gap; 256],
     pub(super) gap_codes: HashMap<Gap, u8>,
@@ -124,6 +126,7 @@ pub(crate) static BOOK: LazyLock<CodeBook> = LazyLock::new(|| {
     let mut book = CodeBook {
         spellings: Heads::new(),
         words: Heads::new(),
+        keys: Vec::new(),
         word_of: zeros(),
         gaps: [Gap::default(); 256],
         gap_codes: HashMap::default(),
@@ -141,6 +144,7 @@ pub(crate) static BOOK: LazyLock<CodeBook> = LazyLock::new(|| {
         let word = letters.fold(0, |head, letter| head << 8 | u128::from(letter.to_ascii_lowercase()));
         book.word_of[usize::from(book.spellings.add(head_of(spelling.as_bytes())))] = book.words.add(word);
     }
+    book.keys = (0..=book.words.count).map(|word| WordKey::of_head(book.words.get(word))).collect();
     book
 });
 

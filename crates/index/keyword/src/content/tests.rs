@@ -103,10 +103,8 @@ fn births_and_deaths_of_coded_texts_count_as_their_postings_do() {
         assert!(tally.maintain(Commit(1), &segments, visible(1)), "it chooses stems");
         while tally.maintain(Commit(1), &segments, visible(1)) {}
 
-        let mut changes = tally.births(segments[1], 2, |row| row as usize % 2);
-        changes[1].add_deaths(&Vec::from_iter(
-            segments.iter().flat_map(|&it| (0..it.rows()).step_by(3).map(move |row| (it, row))),
-        ));
+        let died = segments.iter().flat_map(|&it| (0..it.rows()).step_by(3).map(move |row| (it, row)));
+        let changes = tally.changes(segments[1], |row| row as usize % 2, &[Vec::new(), died.collect()]);
         (2..).zip(&changes).for_each(|(commit, change)| tally.apply(Commit(commit), change));
         for at in 1..=3 {
             let kept = tally.statistics(

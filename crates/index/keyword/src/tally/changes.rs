@@ -6,8 +6,8 @@ use tidemark_segment::undecodable;
 use tidemark_text::Words;
 
 use super::{
-    Totals,
-    coded_sums::CodedSums,
+    LOT_ROWS, RowBits, Totals,
+    coded_rows::CodedRows,
     stems::{StemChange, StemCounter, Stems},
 };
 use crate::{
@@ -20,12 +20,14 @@ use crate::{
 /// Slots in which rows' words are summed: few enough to stay in the processor's cache.
 const SUM_SLOTS: usize = 4096;
 
+type Row<'a> = (&'a KeywordSegment, u32);
+
 /// What one commit does to the statistics.
 #[derive(Clone, Default)]
 pub struct Change {
     pub(super) gained: Totals,
     pub(super) lost: Totals,
-    /// Each word with the documents that it gains, and then those that it loses. A word may come more than once.
+    /// Each word with the documents that it gains or loses. A word may come more than once.
     pub(super) words: Vec<(WordKey, i32)>,
     pub(super) stems: Option<StemChange>,
 }
@@ -60,73 +62,84 @@ impl Change {
         changes
     }
 
-    /// The same from the rows' texts, which is quicker if those are coded.
-    pub(super) fn of_coded_births(
-        segment: &KeywordSegment,
-        commits: usize,
-        commit_of: impl Fn(u32) -> usize,
-        stems: Option<&Arc<Stems>>,
-    ) -> Vec<Self> {
-        let mut rows = vec![Vec::new(); commits];
-        (0..segment.rows()).for_each(|row| rows[commit_of(row)].push((segment, row)));
-        let of_commit = |rows: Vec<_>| {
-            let stems = stems.map(|stems| StemChange { stems: stems.clone(), gains: Vec::new() });
-            let mut change = Self { stems, ..Self::default() };
-            change.gained = change.count(&rows, 1);
-            change
-        };
-        rows.into_iter().map(of_commit).collect()
+    /// Adds more rows that the commit ends.
+    pub fn add_deaths(&mut self, rows: &[(&KeywordSegment, u32)]) {
+        Counter::new(self.stems.as_ref().map(|change| &change.stems)).count(&[], rows, self);
+    }
+}
+
+/// Counts rows' words and stems from their texts, which spares the index a list of words for each row.
+pub(super) struct Counter {
+    coded: CodedRows,
+    /// For the words that are not counted by their codes.
+    sums: Sums,
+    stems: Option<StemCounter>,
+}
+
+impl Counter {
+    pub fn new(stems: Option<&Arc<Stems>>) -> Self {
+        Self { coded: CodedRows::default(), sums: Sums::default(), stems: stems.map(StemCounter::new) }
     }
 
-    /// Adds rows that the commit ends. Their text is read again, which spares the index a list of words for each.
-    pub fn add_deaths(&mut self, rows: &[(&KeywordSegment, u32)]) {
-        let Totals { documents, length } = self.count(rows, -1);
-        self.lost.documents += documents;
-        self.lost.length += length;
+    /// A word that is both gained and lost mostly comes to one entry, or to none.
+    pub fn count(&mut self, births: &[Row<'_>], deaths: &[Row<'_>], change: &mut Change) {
+        if births.is_empty() && deaths.is_empty() {
+            return;
+        }
+        wide(
+            #[inline(always)]
+            || {
+                for (rows, documents, totals) in
+                    [(births, 1, &mut change.gained), (deaths, -1, &mut change.lost)]
+                {
+                    self.add(rows, documents, totals, &mut change.words);
+                }
+                self.coded.take_gains(&mut change.words);
+            },
+        );
+        self.sums.take(&mut change.words);
+        change
+            .stems
+            .iter_mut()
+            .zip(&mut self.stems)
+            .for_each(|(own, stems)| own.gains.push(stems.take_gains()));
     }
 
     /// Counts each row as so many `documents` of each of its words and stems.
-    fn count(&mut self, rows: &[(&KeywordSegment, u32)], documents: i32) -> Totals {
+    #[inline(always)]
+    fn add(&mut self, rows: &[Row<'_>], documents: i32, totals: &mut Totals, out: &mut Vec<(WordKey, i32)>) {
+        const AHEAD: usize = 4;
         let lengths: Vec<u32> = rows.iter().map(|&(segment, row)| segment.length(row)).collect();
-        let mut totals = Totals::default();
         lengths.iter().for_each(|&length| totals.add(length));
-        let Some(&longest) = lengths.iter().max() else { return totals };
-        let slots = (8 * totals.length as usize).min(SUM_SLOTS).max(2 * longest as usize + 1);
-        let (mut sums, mut coded_sums) = (Sums::new(slots, documents, &mut self.words), CodedSums::default());
-        let mut stems = self.stems.as_ref().map(|change| StemCounter::new(&change.stems));
         let mut copies = Vec::new();
         let packed = KeywordSegment::packed_texts(rows, &mut copies);
         let (mut keys, mut heads) = (Vec::new(), Vec::new());
-        for (place, &length) in lengths.iter().enumerate() {
-            packed.get(place + 2).inspect(|next| content::prefetch(next));
+        for (place, (&text, &length)) in packed.iter().zip(&lengths).enumerate() {
+            packed.get(place + AHEAD).inspect(|later| content::prefetch(later));
+            let row: RowBits = 1 << (place % LOT_ROWS);
             keys.clear();
             heads.clear();
-            if let Some(coded) = Coded::of_rules_in_force(packed[place]) {
-                let words = coded_sums.add_row(&coded, &mut keys, &mut heads);
-                stems.iter_mut().for_each(|stems| stems.add_coded(words));
+            if let Some(coded) = Coded::of_rules_in_force(text) {
+                self.coded.add_row(&coded, row, &mut keys, &mut heads);
             } else {
-                let text = content::decompress(packed[place]).unwrap_or_else(|_| undecodable("text"));
+                let text = content::decompress(text).unwrap_or_else(|_| undecodable("text"));
                 read_words(Words::new(&text), &mut keys, &mut heads);
             }
             // Only a damaged text, whose result is thrown away, can be longer.
             keys.truncate(length as usize);
-            sums.add_row(&keys);
-            if let Some(stems) = &mut stems {
-                heads.iter().for_each(|&head| stems.add_word(head));
-                stems.end_row(documents);
+            self.sums.add_row(&keys, documents, out);
+            if let Some(stems) = &mut self.stems {
+                stems.add_words(&heads, place % LOT_ROWS);
+            }
+            if (place + 1).is_multiple_of(LOT_ROWS) || place + 1 == rows.len() {
+                self.coded.end_lot(documents, self.stems.as_mut());
+                self.stems.iter_mut().for_each(|stems| stems.end_lot(documents));
             }
         }
-        sums.finish();
-        self.words.extend(coded_sums.into_rows().map(|(key, rows)| (key, documents * rows)));
-        self.stems
-            .iter_mut()
-            .zip(&mut stems)
-            .for_each(|(change, stems)| change.gains.push(stems.take_gains()));
-        totals
     }
 }
 
-/// Whether [`Change::of_coded_births`] suits a segment. Splitting a text again costs several times what its postings do.
+/// Whether a new segment's words are best counted from its texts. Splitting a text again costs several times what its postings do.
 pub(super) fn is_mostly_coded(segment: &KeywordSegment) -> bool {
     let (rows, mut copies) = (Vec::from_iter((0..segment.rows()).map(|row| (segment, row))), Vec::new());
     let texts = (0..).zip(KeywordSegment::packed_texts(&rows, &mut copies));
@@ -166,26 +179,35 @@ struct Sum {
 ///
 /// A slot that the present row has used is never given up, so a repeat always finds its word. Any other is simply
 /// taken over, which needs no branch that the processor could guess wrong.
-struct Sums<'a> {
-    /// A power of two, and more than any row has words.
+#[derive(Default)]
+struct Sums {
+    /// A power of two, and more than twice the words of any row.
     slots: Vec<Sum>,
     row: u32,
-    /// What each row counts as.
-    documents: i32,
-    out: &'a mut Vec<(WordKey, i32)>,
+    /// The words since the slots were last emptied.
+    words: usize,
 }
 
-impl<'a> Sums<'a> {
-    fn new(slots: usize, documents: i32, out: &'a mut Vec<(WordKey, i32)>) -> Self {
-        Self { slots: vec![Sum::default(); slots.next_power_of_two()], row: 0, documents, out }
-    }
-
+impl Sums {
+    /// Counts a row as so many `documents`. Sums that lose their slots go to `all`.
     #[inline(never)]
-    fn add_row(&mut self, keys: &[WordKey]) {
-        self.row += 1;
-        let (row, mask, start) = (self.row, self.slots.len() - 1, self.out.len());
-        self.out.resize(start + keys.len(), Default::default());
-        let (slots, out, mut count) = (&mut self.slots[..=mask], &mut self.out[start..], 0);
+    fn add_row(&mut self, keys: &[WordKey], documents: i32, all: &mut Vec<(WordKey, i32)>) {
+        if keys.is_empty() {
+            return;
+        }
+        let wanted = (2 * (self.words + keys.len())).min(SUM_SLOTS).max(2 * keys.len() + 1);
+        if wanted > self.slots.len() {
+            self.take(all);
+            self.slots =
+                vec![
+                    Sum::default();
+                    (8 * keys.len()).max(8 * self.slots.len()).min(SUM_SLOTS).max(wanted).next_power_of_two()
+                ];
+        }
+        (self.row, self.words) = (self.row + 1, self.words + keys.len());
+        let (row, mask, start) = (self.row, self.slots.len() - 1, all.len());
+        all.resize(start + keys.len(), Default::default());
+        let (slots, out, mut count) = (&mut self.slots[..=mask], &mut all[start..], 0);
         for &key in keys {
             let mut place = (key.table_hash() >> 32) as usize & mask;
             while key.differs_if(slots[place].key, slots[place].last_row == row) {
@@ -195,13 +217,23 @@ impl<'a> Sums<'a> {
             let is_same = old.is(key);
             out[count] = (old, change);
             count += usize::from(!is_same & (change != 0));
-            let change = change * i32::from(is_same) + self.documents * i32::from(last_row != row);
+            let change = change * i32::from(is_same) + documents * i32::from(last_row != row);
             slots[place] = Sum { key, change, last_row: row };
         }
-        self.out.truncate(start + count);
+        all.truncate(start + count);
     }
 
-    fn finish(self) {
-        self.out.extend(self.slots.iter().filter(|sum| sum.change != 0).map(|sum| (sum.key, sum.change)));
+    fn take(&mut self, all: &mut Vec<(WordKey, i32)>) {
+        if std::mem::take(&mut self.words) == 0 {
+            return;
+        }
+        let mut end = all.len();
+        all.resize(end + self.slots.len(), Default::default());
+        for sum in &mut self.slots {
+            all[end] = (sum.key, sum.change);
+            end += usize::from(std::mem::take(&mut sum.change) != 0);
+        }
+        all.truncate(end);
+        all.shrink_to(2 * end);
     }
 }

@@ -6,7 +6,7 @@
 //! taken does not depend on how many commits are readable or for how long.
 
 mod changes;
-mod coded_sums;
+mod coded_rows;
 mod counts;
 mod recent;
 mod recount;
@@ -22,6 +22,7 @@ use tidemark_segment::{Stopped, checked_apart};
 use tidemark_text::{Query, Statistics};
 
 pub use changes::Change;
+use changes::Counter;
 use recent::Recent;
 pub(crate) use recount::VisibleRows;
 use recount::{Recounts, length_of};
@@ -37,6 +38,10 @@ const STEMS_AT_ONCE: usize = 64;
 
 /// What a word takes in the table, which is half empty once it has grown, and in the one before while that is copied.
 const WORD_BYTES: u64 = 100;
+
+/// A bit for each of the rows that are counted together.
+type RowBits = u128;
+const LOT_ROWS: usize = RowBits::BITS as usize;
 
 /// The size of a corpus.
 #[derive(Clone, Copy, Default)]
@@ -105,21 +110,32 @@ impl Tally {
         }
     }
 
-    /// [`Change::of_births`], with what the commits do to the frequencies of roots.
-    pub fn births(
+    /// The changes of some commits that bring all of a segment's rows, and each end some `deaths`. `commit_of` gives a
+    /// row's place among those commits.
+    pub fn changes(
         &self,
         segment: &KeywordSegment,
-        commits: usize,
         commit_of: impl Fn(u32) -> usize,
+        deaths: &[Vec<(&KeywordSegment, u32)>],
     ) -> Vec<Change> {
         let stems = self.roots.read().stems();
-        if changes::is_mostly_coded(segment) {
-            return Change::of_coded_births(segment, commits, commit_of, stems.as_ref());
+        let mut births = vec![Vec::new(); deaths.len()];
+        let mut changes = if changes::is_mostly_coded(segment) {
+            (0..segment.rows()).for_each(|row| births[commit_of(row)].push((segment, row)));
+            let stems = stems.clone().map(|stems| StemChange { stems, gains: Vec::new() });
+            vec![Change { stems, ..Change::default() }; deaths.len()]
+        } else {
+            let mut changes = Change::of_births(segment, deaths.len(), &commit_of);
+            let of_stems = stems
+                .iter()
+                .flat_map(|stems| StemChange::of_births(stems, segment, deaths.len(), &commit_of));
+            changes.iter_mut().zip(of_stems).for_each(|(change, own)| change.stems = Some(own));
+            changes
+        };
+        let mut counter = Counter::new(stems.as_ref());
+        for ((change, births), deaths) in changes.iter_mut().zip(&births).zip(deaths) {
+            counter.count(births, deaths, change);
         }
-        let mut changes = Change::of_births(segment, commits, &commit_of);
-        let of_stems =
-            stems.iter().flat_map(|stems| StemChange::of_births(stems, segment, commits, &commit_of));
-        changes.iter_mut().zip(of_stems).for_each(|(change, own)| change.stems = Some(own));
         changes
     }
 

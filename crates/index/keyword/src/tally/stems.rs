@@ -7,10 +7,12 @@ use std::{cmp::Reverse, hint::select_unpredictable, sync::Arc};
 
 use foldhash::HashMap;
 
+use super::{LOT_ROWS, RowBits};
 use crate::{
     KeywordSegment,
     content::code_book::BOOK,
     head::{first_bytes, head_of, length_of},
+    wide::wide,
 };
 
 /// A stem's place among all, in the order of their spellings. 0 is none.
@@ -144,36 +146,43 @@ impl Stems {
         id as StemId
     }
 
-    /// Adds the longest stem that each of some words begins with, if any. Each word comes with its first slot.
+    /// Gives each of some words' rows the longest stem that the word begins with, if any.
     ///
     /// For most of a text's words that is the word itself. The others wait for the next pass, with the next slot or
     /// without their last byte, so that no branch depends on a single word.
-    fn add_longest(&self, mut words: &mut [(u128, usize)], ids: &mut Vec<StemId>) {
-        let mut end = ids.len();
-        ids.resize(end + words.len() + 1, 0);
+    fn add_longest(&self, mut words: &mut [Sought], rows: &mut [RowBits]) {
         while !words.is_empty() {
             let mut kept = 0;
             for place in 0..words.len() {
-                let (word, slot) = words[place];
-                let is_found = first_bytes(self.slots[slot], *LENGTHS.end()) == word;
-                ids[end] = (self.slots[slot] >> ID_SHIFT) as StemId;
-                words[kept] = (word, slot);
-                (end, kept) = (end + usize::from(is_found), kept + usize::from(!is_found));
+                let sought = words[place];
+                let stored = self.slots[sought.slot as usize];
+                let is_found = first_bytes(stored, *LENGTHS.end()) == sought.word;
+                rows[(stored >> ID_SHIFT) as usize] |= RowBits::from(is_found) << sought.row;
+                words[kept] = sought;
+                kept += usize::from(!is_found);
             }
             (words, kept) = (&mut words[..kept], 0);
             for place in 0..words.len() {
-                let (word, slot) = words[place];
+                let Sought { word, slot, row } = words[place];
                 let shorter = first_bytes(word, length_of(word).saturating_sub(1));
-                let next = (word, (slot + 1) & (self.slots.len() - 1));
-                let next = select_unpredictable(self.slots[slot] == 0, (shorter, self.home(shorter)), next);
-                tidemark_segment::prefetch(&self.slots[next.1]);
-                words[kept] = next;
-                kept += usize::from(length_of(next.0) >= *LENGTHS.start());
+                let next = (word, (slot as usize + 1) & (self.slots.len() - 1));
+                let is_free = self.slots[slot as usize] == 0;
+                let (word, slot) = select_unpredictable(is_free, (shorter, self.home(shorter)), next);
+                tidemark_segment::prefetch(&self.slots[slot]);
+                words[kept] = Sought { word, slot: slot as u32, row };
+                kept += usize::from(length_of(word) >= *LENGTHS.start());
             }
             words = &mut words[..kept];
         }
-        ids.truncate(end);
     }
+}
+
+/// The start of a word whose stem is being looked for, the slot to try next, and the word's row in its lot.
+#[derive(Clone, Copy)]
+struct Sought {
+    word: u128,
+    slot: u32,
+    row: u32,
 }
 
 /// The documents that some stems gain. The ids ascend.
@@ -214,9 +223,13 @@ impl StemChange {
         (0..segment.rows()).for_each(|row| rows[commit_of(row)].push(row as usize));
         let mut counter = StemCounter::new(stems);
         let of_commit = |rows: Vec<usize>| {
-            for &row in &rows {
-                counter.waiting.extend_from_slice(&ids[starts[row]..ends[row]]);
-                counter.end_row(1);
+            for lot in rows.chunks(LOT_ROWS) {
+                for (place, &row) in lot.iter().enumerate() {
+                    ids[starts[row]..ends[row]]
+                        .iter()
+                        .for_each(|&id| counter.rows[usize::from(id)] |= 1 << place);
+                }
+                counter.end_lot(1);
             }
             Self {
                 stems: stems.clone(),
@@ -227,76 +240,78 @@ impl StemChange {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Count {
-    parent: StemId,
-    /// The row that last counted.
-    row: u16,
-    documents: i32,
-}
-
 /// Counts each stem once for each row that has it.
+///
+/// Rows are taken a lot at a time. A word sets its row's bit only in its longest stem. One pass then hands each stem's
+/// bits on to its parent, which comes before it, and counts them.
 pub(super) struct StemCounter {
     stems: Arc<Stems>,
-    counts: Vec<Count>,
-    row: u16,
-    /// The present row's words, and the stems that are yet to be counted for it.
-    words: Vec<(u128, usize)>,
-    waiting: Vec<StemId>,
+    /// By stem: the lot's rows, and what the lots so far have gained.
+    rows: Vec<RowBits>,
+    gains: Vec<i32>,
+    sought: Vec<Sought>,
 }
 
 impl StemCounter {
+    /// Words are looked up so many at a time, with their cache misses overlapped.
+    const SOUGHT_AT_ONCE: usize = 128;
+
     pub fn new(stems: &Arc<Stems>) -> Self {
-        let counts = stems.parents.iter().map(|&parent| Count { parent, row: 0, documents: 0 }).collect();
-        Self { stems: stems.clone(), counts, row: 0, words: Vec::new(), waiting: Vec::new() }
-    }
-
-    /// Takes a word's [head](tidemark_text::Word::head).
-    #[inline(always)]
-    pub fn add_word(&mut self, head: u128) {
-        let head = first_bytes(head, *LENGTHS.end());
-        let slot = self.stems.home(head);
-        tidemark_segment::prefetch(&self.stems.slots[slot]);
-        self.words.push((head, slot));
-    }
-
-    /// Takes words' numbers in the book of codes.
-    #[inline(always)]
-    pub fn add_coded(&mut self, words: &[u16]) {
-        self.waiting.extend(words.iter().map(|&word| self.stems.of_book[usize::from(word)]));
-    }
-
-    /// Counts a row of the words added since the last, as so many documents.
-    pub fn end_row(&mut self, documents: i32) {
-        if self.row == u16::MAX {
-            self.counts.iter_mut().for_each(|count| count.row = 0);
-            self.row = 0;
+        Self {
+            stems: stems.clone(),
+            rows: vec![0; stems.len()],
+            gains: vec![0; stems.len()],
+            sought: Vec::new(),
         }
-        self.row += 1;
-        self.stems.add_longest(&mut self.words, &mut self.waiting);
-        self.words.clear();
-        // Each pass leaves the parents of the stems that were new to the row, and takes no branch on that.
-        let (mut waiting, counts, row) = (&mut self.waiting[..], &mut self.counts[..], self.row);
-        counts[0].row = row;
-        while !waiting.is_empty() {
-            let mut kept = 0;
-            for place in 0..waiting.len() {
-                let count = &mut counts[usize::from(waiting[place])];
-                let is_new = std::mem::replace(&mut count.row, row) != row;
-                count.documents += documents * i32::from(is_new);
-                waiting[kept] = count.parent;
-                kept += usize::from(is_new);
+    }
+
+    /// Takes words' [heads](tidemark_text::Word::head), and their row's place in the lot.
+    #[inline(always)]
+    pub fn add_words(&mut self, heads: &[u128], row: usize) {
+        for &head in heads {
+            let word = first_bytes(head, *LENGTHS.end());
+            let slot = self.stems.home(word);
+            tidemark_segment::prefetch(&self.stems.slots[slot]);
+            self.sought.push(Sought { word, slot: slot as u32, row: row as u32 });
+            if self.sought.len() == Self::SOUGHT_AT_ONCE {
+                self.look_up();
             }
-            waiting = &mut waiting[..kept];
         }
-        self.waiting.clear();
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self) {
+        self.stems.add_longest(&mut self.sought, &mut self.rows);
+        self.sought.clear();
+    }
+
+    /// Takes a word's number in the book of codes, and the lot's rows that have it.
+    #[inline(always)]
+    pub fn add_coded(&mut self, word: u16, rows: RowBits) {
+        self.rows[usize::from(self.stems.of_book[usize::from(word)])] |= rows;
+    }
+
+    /// Counts each row of the lot as so many documents.
+    pub fn end_lot(&mut self, documents: i32) {
+        self.look_up();
+        let (rows, gains, parents) = (&mut self.rows[..], &mut self.gains[..], &self.stems.parents[..]);
+        wide(
+            #[inline(always)]
+            || {
+                for (id, (gain, &parent)) in gains.iter_mut().zip(parents).enumerate().skip(1).rev() {
+                    let own = std::mem::take(&mut rows[id]);
+                    rows[usize::from(parent)] |= own;
+                    *gain += documents * own.count_ones() as i32;
+                }
+            },
+        );
     }
 
     pub fn take_gains(&mut self) -> Gains {
-        let (mut ids, mut documents, mut kept) = (vec![0; self.counts.len()], vec![0; self.counts.len()], 0);
-        for (id, count) in (0..).zip(&mut self.counts) {
-            (ids[kept], documents[kept]) = (id, count.documents);
-            kept += usize::from(std::mem::take(&mut count.documents) != 0);
+        let (mut ids, mut documents, mut kept) = (vec![0; self.gains.len()], vec![0; self.gains.len()], 0);
+        for (id, gain) in (0..).zip(&mut self.gains) {
+            (ids[kept], documents[kept]) = (id, *gain);
+            kept += usize::from(std::mem::take(gain) != 0);
         }
         Gains { ids: ids[..kept].into(), documents: documents[..kept].into() }
     }

@@ -22,7 +22,7 @@ fn text_and_fields_come_back_as_they_were_put() {
             assert_eq!(part.segment.text(row), texts[document]);
             assert_eq!(part.segment.fields(row), fields(document));
             assert_eq!(part.segment.length(row) as usize, words(&texts[document]).len());
-            assert!(part.segment.row_bytes(row) as usize > fields(document).len());
+            assert!(part.segment.row_bytes(row) as usize > document.to_string().len());
         }
     }
 }

@@ -29,11 +29,12 @@ impl History {
 
     /// The last part must hold just the rows that are born.
     fn change(&self, tally: &Tally, commit: u64) -> Change {
-        let mut change = tally.births(&self.parts.last().unwrap().segment, 1, |_| 0).remove(0);
         let died = Vec::from_iter(self.parts.iter().flat_map(|part| {
             part.rows(|n| self.lives[n].end == commit).into_iter().map(|row| (&part.segment, row))
         }));
-        died.chunks(5).for_each(|some| change.add_deaths(some));
+        let (first, later) = died.split_at(died.len() / 2);
+        let mut change = tally.changes(&self.parts.last().unwrap().segment, |_| 0, &[first.into()]).remove(0);
+        later.chunks(5).for_each(|some| change.add_deaths(some));
         change
     }
 

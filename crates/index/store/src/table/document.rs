@@ -4,7 +4,6 @@
 //! it or a removal follows it, so forgetting a version stretches the one before it over commits that nobody can read any more.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use tidemark_core::{
     Commit, CommitStamp, Commits, DocKey, Index, PerIndex, PutVersion, Revision, Timestamp, View,
 };
@@ -12,6 +11,7 @@ use tidemark_core::{
 use super::{
     NotedRemoval, Tombstone, Tombstones, add_tombstone,
     doubts::Doubts,
+    earlier::Earlier,
     version::{Cuts, Version},
 };
 use crate::retention::Retention;
@@ -49,15 +49,17 @@ pub struct Born {
 /// The most earlier versions, and the most tombstones, that an entry packs: one edit and one delete in each index.
 pub(super) const PACKED_PAST: usize = 3;
 
-/// Both lists are sorted by index and then commit. Within an index, versions never fall.
+/// Tombstones are sorted by index and then commit. Within an index, versions never fall.
 #[derive(Debug, Default)]
 pub struct Document {
     pub key: DocKey,
     /// Revision 0 where an index has had no put, or none since a delete that every readable commit includes.
     pub(super) latest: PerIndex<Version>,
-    pub(super) earlier: SmallVec<[(Index, Version); PACKED_PAST]>,
+    pub(super) earlier: Earlier,
     pub(super) tombstones: Tombstones,
     pub(super) facts: Option<Box<Facts>>,
+    /// The last result of [`Self::settled`]. It lasts only while the entry stays unpacked.
+    settled: (Commits, Revision),
 }
 
 /// What few documents have.
@@ -99,21 +101,20 @@ impl Document {
         Some(&self.latest[index]).filter(|version| version.revision() > Revision(0))
     }
 
-    fn earlier(&self, index: Index) -> &[(Index, Version)] {
-        let all = &self.earlier;
-        &all[all.partition_point(|entry| entry.0 < index)..all.partition_point(|entry| entry.0 <= index)]
-    }
-
     pub fn tombstones(&self) -> &[Tombstone] {
         &self.tombstones
     }
 
     /// The index's remembered versions above a revision, oldest first.
     pub fn versions_above(&self, index: Index, revision: Revision) -> impl Iterator<Item = &Version> {
-        let earlier = self.earlier(index);
-        let start = earlier.partition_point(|(_, version)| version.revision() <= revision);
+        let earlier = self.earlier.of(index);
+        // Mostly nothing is sealed, and a search through a long history would miss the cache at each step.
+        let start = match revision {
+            Revision(0) => 0,
+            _ => earlier.partition_point(|version| version.revision() <= revision),
+        };
         let latest = self.latest(index).filter(|version| version.revision() > revision);
-        earlier[start..].iter().map(|(_, version)| version).chain(latest)
+        earlier[start..].iter().chain(latest)
     }
 
     /// The last put that won at or before `commit`, even if it has been deleted.
@@ -122,10 +123,14 @@ impl Document {
         if self.latest[index].born() <= commit {
             return self.latest(index);
         }
-        let earlier = self.earlier(index);
-        earlier[..earlier.partition_point(|(_, version)| version.born() <= commit)]
-            .last()
-            .map(|entry| &entry.1)
+        let earlier = self.earlier.of(index);
+        // Most views are recent, so the search starts from the end, in ever longer strides.
+        let (mut end, mut stride) = (earlier.len(), 1);
+        while end > stride && earlier[end - stride].born() > commit {
+            (end, stride) = (end - stride, 4 * stride);
+        }
+        let start = end.saturating_sub(stride);
+        earlier[..start + earlier[start..end].partition_point(|version| version.born() <= commit)].last()
     }
 
     /// The same, unless an erasure had removed it by then.
@@ -247,7 +252,9 @@ impl Document {
         if put.revision <= deleted || !wins {
             return None;
         }
-        let cuts = || Cuts { deleted, settled: self.settled(oldest), sealed: self.all_sealed(), waivers };
+        let settled =
+            if replaced.is_some() || !dates.is_empty() { self.settled(oldest) } else { Revision(0) };
+        let cuts = || Cuts { deleted, settled, sealed: self.all_sealed(), waivers };
         let follow = |before: Option<&Version>, revision, time: Timestamp| {
             let (stamp, put) =
                 (CommitStamp { time: time.min(stamp.time), ..*stamp }, PutVersion { revision, ..put });
@@ -272,10 +279,16 @@ impl Document {
     }
 
     /// A view from `oldest` on in which some index lacks the document has sealed the revisions up to this.
-    fn settled(&self, oldest: &Commits) -> Revision {
-        let reached = |index| self.version_at(index, oldest[index]).map_or(Revision(0), Version::revision);
-        let reached_by_all = Index::ALL.into_iter().map(reached).min().unwrap_or_default();
-        reached_by_all.max(self.sealed(oldest))
+    ///
+    /// Looking so far back in a long history takes a dozen cache misses, and `oldest` changes only with a manifest.
+    fn settled(&mut self, oldest: &Commits) -> Revision {
+        if self.settled.0 != *oldest {
+            let reached =
+                |index| self.version_at(index, oldest[index]).map_or(Revision(0), Version::revision);
+            let reached_by_all = Index::ALL.into_iter().map(reached).min().unwrap_or_default();
+            self.settled = (*oldest, reached_by_all.max(self.sealed(oldest)));
+        }
+        self.settled.1
     }
 
     /// Adds a version that is known to have won, in any order.
@@ -284,9 +297,7 @@ impl Document {
             std::mem::swap(&mut version, &mut self.latest[index]);
         }
         if version.revision() > Revision(0) {
-            let versions = &mut self.earlier;
-            let place = versions.partition_point(|entry| (entry.0, entry.1.born()) < (index, version.born()));
-            versions.insert(place, (index, version));
+            self.earlier.insert(index, version);
         }
     }
 
@@ -346,22 +357,20 @@ impl Document {
     pub fn prune(&mut self, index: Index, retention: &Retention) -> bool {
         let mut held = false;
 
-        let mut place = self.earlier.partition_point(|entry| entry.0 < index);
-        let mut kept = place;
-        while let Some(entry) = self.earlier.get(place).filter(|entry| entry.0 == index) {
-            let next = self.earlier.get(place + 1).filter(|next| next.0 == index);
-            let superseded = next.map_or(&self.latest[index], |next| &next.1).born();
+        let (earlier, mut place, mut kept) = (self.earlier.of_mut(index), 0, 0);
+        while let Some(version) = earlier.get(place) {
+            let superseded = earlier.get(place + 1).unwrap_or(&self.latest[index]).born();
             if superseded > retention.floor {
                 break;
             }
-            if retention.sees(entry.1.born(), superseded) {
-                self.earlier.swap(kept, place);
+            if retention.sees(version.born(), superseded) {
+                earlier.swap(kept, place);
                 kept += 1;
                 held = true;
             }
             place += 1;
         }
-        self.earlier.drain(kept..place);
+        self.earlier.remove(index, kept..place);
 
         // While a hold keeps an earlier version, the latest is what ends it.
         if let Some(died) = self.latest_taken(index).filter(|&died| !held && died <= retention.floor) {
@@ -385,10 +394,6 @@ impl Document {
                 self.tombstones.drain(start + 1..first_kept);
             }
             None => drop(self.tombstones.drain(start..first_kept)),
-        }
-
-        if self.earlier.len() < self.earlier.capacity() / 4 {
-            self.earlier.shrink_to_fit();
         }
         held
     }

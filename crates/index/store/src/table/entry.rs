@@ -334,9 +334,9 @@ fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
             out.write_version(version, like.replace(version));
         }
     }
-    for (index, version) in &document.earlier {
-        let latest = &document.latest[*index];
-        out.write([*index as i64, (latest.born().0 - version.born().0) as i64]);
+    for (index, version) in document.earlier.iter() {
+        let latest = &document.latest[index];
+        out.write([index as i64, (latest.born().0 - version.born().0) as i64]);
         out.write_version(version, Some(latest));
     }
     for &Tombstone { index, commit, revision, held_nothing } in &document.tombstones {
@@ -368,7 +368,7 @@ fn unpack<'a>(stored: &Stored, bytes: &'a [u8], document: &mut Document) -> &'a 
         let index = Index::ALL[index as usize];
         let latest = &document.latest[index];
         let born = Commit(latest.born().0 - age as u64);
-        document.earlier.push((index, read_version(bytes, born, Some(latest))));
+        document.earlier.insert(index, read_version(bytes, born, Some(latest)));
     }
     for _ in 0..stored.outline.tombstones() {
         let [kind, later, higher] = read(bytes);
@@ -390,11 +390,13 @@ fn unpack_between(bytes: &mut std::slice::Iter<'_, u8>, document: &mut Document)
     for length in &mut lengths[..versions(document).count()] {
         *length = read::<1>(bytes)[0] as usize;
     }
-    let Document { latest: PerIndex { keyword, dense, token }, earlier, .. } = document;
-    let versions = [keyword, dense, token].into_iter().chain(earlier.iter_mut().map(|(_, version)| version));
-    for (version, length) in versions.zip(lengths) {
-        version.between = bytes.take(length).copied().collect();
-    }
+    let mut lengths = lengths.into_iter();
+    let mut fill = |version: &mut Version| {
+        let (own, rest) = bytes.as_slice().split_at(lengths.next().expect("each has one"));
+        (version.between, *bytes) = (own.into(), rest.iter());
+    };
+    Index::ALL.into_iter().for_each(|index| fill(&mut document.latest[index]));
+    Index::ALL.into_iter().for_each(|index| document.earlier.of_mut(index).iter_mut().for_each(&mut fill));
 }
 
 #[cfg(test)]

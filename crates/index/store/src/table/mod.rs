@@ -9,6 +9,7 @@
 
 mod document;
 mod doubts;
+mod earlier;
 mod entry;
 mod key_map;
 pub mod packed;

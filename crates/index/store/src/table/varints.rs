@@ -31,7 +31,7 @@ fn expected_commit(born: Commit, like: Option<&Version>) -> i64 {
     born.0 as i64 + like.map_or(0, |like| like.stamp.commit().0 as i64 - like.born().0 as i64)
 }
 
-/// Writes signed varints into a buffer that must have room for them.
+/// Writes varints, as postcard does, into a buffer that must have room for them.
 pub struct Packer<'a> {
     pub buffer: &'a mut [u8],
     pub length: usize,
@@ -40,16 +40,18 @@ pub struct Packer<'a> {
 impl Packer<'_> {
     #[inline]
     pub fn write<const N: usize>(&mut self, numbers: [i64; N]) {
-        for number in numbers {
-            let mut rest = (number << 1 ^ number >> 63) as u64;
-            while rest >= 0x80 {
-                self.buffer[self.length] = rest as u8 | 0x80;
-                self.length += 1;
-                rest >>= 7;
-            }
-            self.buffer[self.length] = rest as u8;
+        numbers.into_iter().for_each(|number| self.write_unsigned((number << 1 ^ number >> 63) as u64));
+    }
+
+    #[inline]
+    pub fn write_unsigned(&mut self, mut rest: u64) {
+        while rest >= 0x80 {
+            self.buffer[self.length] = rest as u8 | 0x80;
             self.length += 1;
+            rest >>= 7;
         }
+        self.buffer[self.length] = rest as u8;
+        self.length += 1;
     }
 
     /// Writes all of a version but its birth and the arrivals between.
@@ -93,18 +95,23 @@ impl Packer<'_> {
 pub fn read<const N: usize>(bytes: &mut slice::Iter<'_, u8>) -> [i64; N] {
     let mut numbers = [0; N];
     for number in &mut numbers {
-        let mut value = 0;
-        let mut shift = 0;
-        for &byte in bytes.by_ref() {
-            value |= u64::from(byte & 0x7f) << shift;
-            shift += 7;
-            if byte < 0x80 {
-                break;
-            }
-        }
+        let value = read_unsigned(bytes);
         *number = (value >> 1) as i64 ^ -((value & 1) as i64);
     }
     numbers
+}
+
+#[inline]
+pub fn read_unsigned(bytes: &mut slice::Iter<'_, u8>) -> u64 {
+    let (mut value, mut shift) = (0, 0);
+    for &byte in bytes.by_ref() {
+        value |= u64::from(byte & 0x7f).wrapping_shl(shift);
+        shift += 7;
+        if byte < 0x80 {
+            break;
+        }
+    }
+    value
 }
 
 /// Reads what [`Packer::write_version`] wrote.

@@ -13,7 +13,10 @@ use smallvec::SmallVec;
 use tidemark_core::{Commit, CommitStamp, PutStamp, PutVersion, Revision, Timestamp};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::packed::{PackedCommit, PackedRevision, PackedTime};
+use super::{
+    packed::{PackedCommit, PackedRevision, PackedTime},
+    varints::{MAX_NUMBER_BYTES, Packer, read, read_unsigned},
+};
 
 /// The latest arrivals keep their own times, so a seal among them is dated exactly.
 const EXACT_ARRIVALS: usize = if cfg!(test) { 1 } else { 32 };
@@ -24,6 +27,9 @@ const JOINED_ARRIVALS: usize = if cfg!(test) { 2 } else { 32 };
 /// Each takes a few bytes in every later version. Unit tests get to the limit in histories that are short enough to try
 /// every view of.
 const MOST_ARRIVALS: usize = JOINED_ARRIVALS + EXACT_ARRIVALS;
+
+/// The most that an arrival and its bound take.
+const ARRIVAL_BYTES: usize = 3 * MAX_NUMBER_BYTES + 1;
 
 /// Set in the first revision of an edited version whose joined arrivals all have their bounds. Earlier releases kept no
 /// bounds, and set it only if no view could tell that any arrivals were joined.
@@ -43,7 +49,7 @@ impl Arrival {
     }
 }
 
-type Arrivals = SmallVec<[Arrival; 4]>;
+type Arrivals = SmallVec<[Arrival; 8]>;
 
 /// The part of a version that has a fixed size. Earlier segment files store it as it is.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -134,9 +140,9 @@ impl Version {
     pub(super) fn edited(&self, commit: &CommitStamp, put: PutVersion, cuts: &Cuts<'_>) -> Self {
         let mut past = self.arrivals();
         past.retain(|arrival| arrival.revision > cuts.deleted);
-        while past.get(1).is_some_and(|second| second.revision <= cuts.settled) {
-            past[0].revision = past.remove(1).revision;
-        }
+        let settled = past[1..].iter().take_while(|later| later.revision <= cuts.settled).count();
+        past[0].revision = past[settled].revision;
+        past.drain(1..=settled);
         if past[0].revision <= cuts.settled {
             past[0].last_time = past[0].time;
         }
@@ -145,9 +151,11 @@ impl Version {
             past[place] = Arrival { time: past[place].time, ..past.remove(place + 1) };
         }
 
-        let mut between = Vec::new();
-        let mut write = |step: (u64, i64)| {
-            postcard::to_io(&step, &mut between).expect("writing to memory cannot fail");
+        let mut buffer = SmallVec::<[u8; 8 * ARRIVAL_BYTES]>::from_elem(0, past.len() * ARRIVAL_BYTES);
+        let mut between = Packer { buffer: &mut buffer, length: 0 };
+        let mut write = |(revisions, millis): (u64, i64)| {
+            between.write_unsigned(revisions);
+            between.write([millis]);
         };
         for (place, arrival) in past.iter().enumerate() {
             if arrival.last_time > arrival.time {
@@ -162,7 +170,7 @@ impl Version {
         // A put that is handed over may be dated before the one that it replaces.
         let time = commit.time.max(self.fixed.time.get()).into();
         let fixed = FixedVersion { time, first_revision, first_time, ..Self::first(commit, put).fixed };
-        Self { fixed, stamp: put.stamp, between: between.into() }
+        Self { fixed, stamp: put.stamp, between: between.buffer[..between.length].into() }
     }
 
     pub fn revision(&self) -> Revision {
@@ -208,15 +216,16 @@ impl Version {
 
     /// Oldest first, ending with its own.
     fn arrivals(&self) -> Arrivals {
-        let mut all = Arrivals::new();
+        // A step takes two bytes at least.
+        let mut all = Arrivals::with_capacity(self.between.len() / 2 + 2);
         if self.first_revision() != self.revision() {
             all.push(Arrival::new(self.first_revision(), self.fixed.first_time.get()));
         }
-        let mut rest = &*self.between;
-        while let Ok(((revisions, millis), after)) = postcard::take_from_bytes::<(u64, i64)>(rest)
+        let rest = &mut self.between.iter();
+        while rest.len() > 0
             && let Some(last) = all.last_mut()
         {
-            rest = after;
+            let (revisions, [millis]) = (read_unsigned(rest), read(rest));
             let next = Arrival::new(Revision(last.revision.0 + revisions), Timestamp(last.time.0 + millis));
             if revisions == 0 { last.last_time = next.time } else { all.push(next) }
         }
@@ -274,9 +283,9 @@ fn least_missed(past: &[Arrival], now: Timestamp, cuts: &Cuts<'_>) -> usize {
             cuts.waivers.iter().any(|time| (past[place].time..past[place + 1].last_time).contains(time));
         (spans_waiver, cuts.sealed > Revision(0) && (place..=place + 1).contains(&first_unsealed))
     };
-    let order =
-        |&a: &usize, &b: &usize| harm(a).cmp(&harm(b)).then(added_share(a).total_cmp(&added_share(b)));
-    (0..past.len() - 1).min_by(order).expect("there are several pairs")
+    // No share is negative, so their bits are in their order.
+    let cost = |&place: &usize| (harm(place), added_share(place).max(0.0).to_bits());
+    (0..past.len() - 1).min_by_key(cost).expect("there are several pairs")
 }
 
 #[cfg(test)]

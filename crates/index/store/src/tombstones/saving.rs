@@ -51,8 +51,7 @@ impl Store {
     pub(crate) fn maintain_tombstones(&self) -> Result<bool, StoreError> {
         let Some(mut is_in_doubt) = self.documents.tombstones.changing.try_lock() else { return Ok(false) };
         if *is_in_doubt {
-            self.save_cold(self.documents.tombstones.cold())?;
-            *is_in_doubt = false;
+            *is_in_doubt = !self.save_cold(self.documents.tombstones.cold())?;
         }
         let mut draft = Draft { store: self, cold: Cold::clone(&self.documents.tombstones.cold()) };
         let mut write = || Ok(self.merge_a_stack(&mut draft)? || self.cool(&mut draft)?);
@@ -61,26 +60,25 @@ impl Store {
             Ok(false) => return Ok(false),
             Ok(true) => {}
             Err(error) => {
-                _ = self.remove_unnamed_tombstone_files();
+                *is_in_doubt = self.remove_unnamed_tombstone_files().is_err();
                 return Err(error);
             }
         }
         // A write that fails may have happened all the same, so the files of both manifests stay until one succeeds.
         *is_in_doubt = true;
-        self.save_cold(Arc::new(draft.cold))?;
-        *is_in_doubt = false;
+        *is_in_doubt = !self.save_cold(Arc::new(draft.cold))?;
         Ok(true)
     }
 
-    fn save_cold(&self, cold: Arc<Cold>) -> Result<(), StoreError> {
+    /// Returns whether all other files are gone. If not, the next job tries again.
+    fn save_cold(&self, cold: Arc<Cold>) -> Result<bool, StoreError> {
         let tombstones = &self.documents.tombstones;
         let _naming = tombstones.naming.lock();
         self.disk.sync_dir(FOLDER).map_err(StoreError::io(FOLDER))?;
         state_file::save(&*self.disk, MANIFEST, VERSION, &cold.manifest())
             .map_err(StoreError::io(MANIFEST))?;
         tombstones.publish_cold(cold);
-        _ = self.remove_unnamed_tombstone_files();
-        Ok(())
+        Ok(self.remove_unnamed_tombstone_files().is_ok())
     }
 
     /// No other manifest than the published one may be on the disk.

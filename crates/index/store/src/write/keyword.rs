@@ -10,7 +10,7 @@ use tidemark_core::{
     CommitStamp,
     record::{Changes, Record},
 };
-use tidemark_keyword::Change;
+use tidemark_keyword::{Change, KeywordSegment};
 
 use super::steps;
 use crate::{
@@ -52,21 +52,22 @@ struct Statistics {
 }
 
 impl Statistics {
-    /// Counts the deaths whose rows are in `segments`.
-    fn count_deaths(&mut self, outcome: &Outcome, segments: &[Keyword]) {
+    /// Takes the uncounted deaths whose rows are in `segments`, by commit.
+    fn take_deaths<'a>(
+        &mut self,
+        outcome: &Outcome,
+        segments: &'a [Keyword],
+    ) -> Vec<Vec<(&'a KeywordSegment, u32)>> {
         let versions = Vec::from_iter(self.uncounted.iter().map(|&death| outcome.ended[death]));
-        let locations = segment::locate_all(segments, &versions);
-        let deaths = Vec::from_iter(self.uncounted.drain(..).zip(locations));
-        for deaths in deaths.chunk_by(|a, b| outcome.ended_by[a.0] == outcome.ended_by[b.0]) {
-            let mut rows = Vec::with_capacity(deaths.len());
-            for &(death, location) in deaths {
-                match location {
-                    Some(found) => rows.push((&segments[found.segment].format.text, found.row)),
-                    None => self.uncounted.push(death),
-                }
-            }
-            self.changes[outcome.place_of(outcome.ended_by[deaths[0].0])].add_deaths(&rows);
-        }
+        let mut locations = segment::locate_all(segments, &versions).into_iter();
+        let mut rows = vec![Vec::new(); outcome.place_of(outcome.span.last) + 1];
+        self.uncounted.retain(|&death| {
+            let found = locations.next().flatten();
+            let row = found.map(|found| (&segments[found.segment].format.text, found.row));
+            rows[outcome.place_of(outcome.ended_by[death])].extend(row);
+            found.is_none()
+        });
+        rows
     }
 }
 
@@ -89,9 +90,10 @@ impl Store {
             let mut statistics =
                 Statistics { changes: Vec::new(), uncounted: Vec::from_iter(0..outcome.ended.len()) };
             if let Some(new) = &segment {
+                let segments = Vec::from_iter(published.iter().chain([new]).cloned());
+                let deaths = statistics.take_deaths(outcome, &segments);
                 let commit_of = |row| outcome.place_of(new.born(row));
-                statistics.changes = self.tally.births(&new.format.text, commits.len(), commit_of);
-                statistics.count_deaths(outcome, &Vec::from_iter(published.iter().chain([new]).cloned()));
+                statistics.changes = self.tally.changes(&new.format.text, commit_of, &deaths);
             }
             Built { decided, segment, is_provisional, statistics }
         })
@@ -106,7 +108,9 @@ impl Store {
                 segment = outcome.build(&steps(&commits), &self.keyword.snapshot().segments);
             }
             self.keyword.publish(&steps(&commits), &outcome, segment, None, |segments| {
-                statistics.count_deaths(&outcome, segments);
+                let deaths = statistics.take_deaths(&outcome, segments);
+                let late = statistics.changes.iter_mut().zip(&deaths).filter(|(_, rows)| !rows.is_empty());
+                late.for_each(|(change, rows)| change.add_deaths(rows));
                 tidemark_segment::verify_reads();
                 for ((record, _), change) in commits.iter().zip(&statistics.changes) {
                     self.tally.apply(record.stamp.commit, change);

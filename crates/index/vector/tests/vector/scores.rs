@@ -157,14 +157,14 @@ fn fewer_bits_always_give_the_same_bytes_and_scores() {
         all.extend(contents.concat());
         all.extend(scores.iter().flat_map(|score| score.to_le_bytes()));
     }
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&all), 16_289_511_438_111_437_136);
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&all), 12_444_298_804_072_713_525);
 }
 
 #[test]
 fn six_bits_always_give_the_same_bytes() {
     let values = Vec::from_iter((0..1100).map(|place| (place * place % 23) as f32 - 11.0));
     let contents = [11, 100].map(|dims| encode_tokens_in(TokenBits::Six, &values, dims).unwrap());
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&contents.concat()), 1_673_455_660_785_397_677);
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&contents.concat()), 15_487_120_916_878_103_115);
 }
 
 #[test]
@@ -172,9 +172,9 @@ fn contents_are_rounded_again_only_to_fewer_bits() {
     let values = noise(&mut StdRng::seed_from_u64(2), 1100 * 128, 1.0);
     let [two, four, eight] = [TokenBits::Two, TokenBits::Four, TokenBits::Eight]
         .map(|bits| encode_tokens_in(bits, &values, 128).unwrap());
-    assert_eq!([two.len(), four.len(), eight.len()], [36, 68, 132].map(|each| 3 + 1100 * each));
+    assert_eq!([two.len(), four.len(), eight.len()], [34, 66, 130].map(|each| 4 + 1100 * each));
     assert_eq!(reduce_tokens(TokenBits::Eight, &eight), eight);
-    assert_eq!(reduce_tokens(TokenBits::Six, &eight).len(), 3 + 1100 * 100);
+    assert_eq!(reduce_tokens(TokenBits::Six, &eight).len(), 4 + 1100 * 98);
     assert_eq!(reduce_tokens(TokenBits::Six, &four), four);
     assert_eq!(reduce_tokens(TokenBits::Four, &four), four);
     assert_eq!(reduce_tokens(TokenBits::Four, &two), two);
