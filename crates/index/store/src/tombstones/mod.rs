@@ -90,7 +90,7 @@ pub struct ColdLayout {
 pub struct SavedTombstones {
     saved: PerIndex<ArcSwap<Saved>>,
     cold: ArcSwap<Cold>,
-    /// Held through a change to the cold store. It says whether the last write of its manifest failed.
+    /// Held through a change to the cold store. It says whether the last write of its manifest failed, or left other files behind.
     changing: Mutex<bool>,
     /// Held while that manifest is replaced, and taken before any index's locks.
     naming: Mutex<()>,
