@@ -7,7 +7,7 @@ use crate::KeywordSegment;
 const SCORED_ONE_IN: usize = 256;
 const ALWAYS_SCORED: usize = 256;
 /// With roots it has more lists to sweep, and must merge their rarer words first.
-const SCORED_WITH_ROOTS_ONE_IN: usize = 100;
+const SCORED_WITH_ROOTS_ONE_IN: usize = 150;
 const ALWAYS_SCORED_WITH_ROOTS: usize = 2048;
 
 pub(super) struct Part<'a> {

@@ -5,13 +5,20 @@ use tidemark_segment::Stopped;
 use tidemark_text::Query;
 
 use super::{bits, lists::Lists, narrow::SORTED_ONE_IN, scope::Scope};
-use crate::{KeywordSegment, Source, Stop, postings::Sketch};
+use crate::{KeywordSegment, Source, Stop, postings::Postings};
 
 /// The plain search keeps up to so many of a root's common words apart. With more, too many rows have several, and the
 /// sum of their bounds is too loose.
 pub(crate) const MOST_KEPT_APART: usize = 8;
+const COMMON_ONE_IN: usize = 256;
+const FEWEST_COMMON: usize = 64;
 /// In longer texts, most rows have several of a root's words.
 const MOST_MEAN_LENGTH: u64 = 200;
+
+/// Whether a root's word has too many postings to be merged with the others for each search.
+pub(crate) fn is_common(list: &Postings<'_>, segment: &KeywordSegment) -> bool {
+    list.count() >= (segment.rows() as usize / COMMON_ONE_IN).max(FEWEST_COMMON)
+}
 
 /// How many of the `visible` rows have a word of the root.
 pub(crate) fn count_root(
@@ -45,5 +52,5 @@ pub(super) fn suit_plain_search(sources: &[Source<'_>], query: &Query) -> bool {
 /// Whether the plain search would have to merge all the root's lists.
 pub(super) fn has_many_common_words(segment: &KeywordSegment, root: &[u8]) -> bool {
     let lists = segment.dictionary.of_root(root).map(|entry| segment.postings(entry));
-    lists.filter(|list| Sketch::suits(list.count(), segment.rows())).nth(MOST_KEPT_APART).is_some()
+    lists.filter(|list| is_common(list, segment)).nth(MOST_KEPT_APART).is_some()
 }

@@ -141,11 +141,11 @@ impl<'a> Blocks<'a> {
         }
     }
 
-    /// Starts loading this many postings from the start of a block, if they take no more bits than is usual.
+    /// Starts loading the part of the table that comes some way after a block's.
     #[inline(always)]
-    pub(super) fn prefetch_run(&self, block: usize, postings: usize) {
-        let start = block.checked_sub(1).map_or(0, |before| self.ends[before].get() as usize);
-        (start..start + 2 * postings + 63).step_by(64).for_each(|at| prefetch(self.packed, at));
+    pub fn prefetch_table_after(&self, block: usize) {
+        prefetch(self.last_rows, block + 24);
+        prefetch(self.ends, block + 24);
     }
 
     pub fn blocks(&self) -> usize {

@@ -1,49 +1,43 @@
-//! A common word's list in the form that a search sweeps: nearly its tf in every row, in a byte for four rows.
+//! A common word's list in the form that a search sweeps: a bound on its tf in every row, at a place that the row gives.
 //!
-//! Rows come in *strips* of 256, and four strips make a *quad*. Cell `i` of a strip stands for its rows `i`, `i + 64`,
-//! `i + 128` and `i + 192`. Its high four bits say which of them have the word, and its low four give the *class* of
-//! their greatest tf. A cell with no row is 0. Unless the word is in most cells, the empty ones are left out, and each
-//! strip has a *head* with a bit for each cell that is kept.
+//! Rows come in *strips* of 512, and two strips make a *quad*. A *cell* stands for four rows that lie 64 apart, so each
+//! half of a strip has 64 cells. A cell with no row is 0. Tfs fall into 16 *classes*.
 //!
-//! | Part | Form |
-//! | --- | --- |
-//! | quads | four heads of 8 bytes and then their cells; or 256 cells |
-//! | padding | enough to read the last quad as if it kept every cell |
-//! | where each quad starts, and where the last ends | 4 bytes each, only with heads |
-//! | each quad's greatest class, its *peak* | a byte each |
+//! | Cell | Size | Says |
+//! | --- | --- | --- |
+//! | Coarse | Half a byte. The strip's first half has the low bits | Which row has the word, or that several do, and whether the greatest tf is 1, 2 or more |
+//! | Full | A byte | In its high bits which rows have the word, and in its low ones their greatest class |
+//!
+//! Later rows are longer, so more of them have the word. The first quads have coarse cells, and the others full ones.
+//! Then comes a byte for each quad with its greatest class, its *peak*. The sketch's size tells where the full cells begin.
 
 use std::{hint::select_unpredictable, ops::Range};
 
-use zerocopy::{
-    IntoBytes,
-    little_endian::{U32, U64},
-    transmute_ref,
+use super::{NewList, writer::is_dense};
+use crate::{
+    encoding::{Reader, prefetch},
+    segment::Lengths,
 };
 
-use super::NewList;
-use crate::encoding::{Reader, prefetch};
-
-pub(crate) const STRIP_ROWS: u32 = 256;
-/// The strips that are swept together, with their sums in 16 registers.
-pub(crate) const QUAD: usize = 4;
-pub(crate) const QUAD_ROWS: u32 = QUAD as u32 * STRIP_ROWS;
+pub(crate) const STRIP_ROWS: u32 = 512;
+pub(crate) const QUAD_ROWS: u32 = 2 * STRIP_ROWS;
 /// The peaks that are read at once, which are those of the largest zone.
 pub(crate) const STRETCH: usize = 16;
 
+/// A byte for each cell of half a strip, or half a byte for each cell of a whole one.
+pub(crate) type Line = [u8; LINE];
 const LINE: usize = 64;
-/// How far a sweep prefetches.
-pub(crate) const BYTES_AHEAD: usize = 1024;
-const HEADS_BYTES: usize = QUAD * size_of::<U64>();
-const MOST_QUAD_BYTES: usize = HEADS_BYTES + QUAD * LINE;
 
-/// The bit for a cell's last row is set if that row *lacks* the word, which is what a byte shuffle needs to give 0.
+/// In a full cell, the bit for the last row is set if that row *lacks* the word, which is what a byte shuffle needs to give 0.
 pub(crate) const INVERTED: u8 = 0x80;
 
 /// The greatest tf of each class.
 pub(crate) const CLASS_TFS: [u32; 16] = [0, 1, 2, 3, 4, 5, 6, 8, 10, 13, 17, 23, 32, 48, 96, i32::MAX as u32];
+pub(crate) const LAST_CLASS: u8 = 15;
 /// The classes up to this one have a single tf.
 const LAST_EXACT_CLASS: u8 = 6;
-static CLASSES: [u8; 256] = {
+/// By tf.
+pub(crate) static CLASSES: [u8; 256] = {
     let (mut classes, mut tf) = ([0; 256], 1);
     while tf < classes.len() {
         classes[tf] = classes[tf - 1] + (tf as u32 > CLASS_TFS[classes[tf - 1] as usize]) as u8;
@@ -52,140 +46,209 @@ static CLASSES: [u8; 256] = {
     classes
 };
 
-/// Sketches take about 130 bytes for each document of 100 words. With 128 here they take 50 fewer, and searches are
-/// 1-4% slower: see `journal/stored-sketches.md`.
-const SKETCHED_ONE_IN: usize = 256;
-const FEWEST_POSTINGS: usize = 64;
-const _: () = assert!(FEWEST_POSTINGS > super::SHORT_POSTINGS, "a short record is written without a sketch");
-/// For a word in one row in this many, heads would take about as much room as the empty cells.
-const FULL_ONE_IN: usize = 3;
+/// Where more rows have the word, too many coarse cells would have several, and so bound all four.
+const FULL_ONE_IN: usize = 8;
+
+/// A coarse cell has one of three *levels*: a greatest tf of 1, of 2, or of more. One with several rows is just that.
+const fn lone_cell(row: usize, level: usize) -> usize {
+    4 * level + row
+}
+
+const fn level_of(cell: usize) -> usize {
+    if cell < 4 { cell } else { cell / 4 }
+}
+
+/// For each of a coarse cell's rows, and each value of the cell, the class that bounds the row's tf.
+pub(crate) static COARSE_CLASSES: [[u8; 16]; 4] = {
+    let (mut classes, mut step) = ([[0; 16]; 4], 0);
+    while step < 4 * 16 {
+        let (row, cell) = (step / 16, step % 16);
+        if cell < 4 || cell % 4 == row {
+            classes[row][cell] = [0, 1, 2, LAST_CLASS][level_of(cell)];
+        }
+        step += 1;
+    }
+    classes
+};
+
+/// What a coarse cell becomes when it gains a row, by its value and by that of a cell with only that row.
+static JOINED: [[u8; 16]; 16] = {
+    let (mut joined, mut step) = ([[0; 16]; 16], 0);
+    while step < 16 * 16 {
+        let (cell, lone) = (step / 16, step % 16);
+        let level = if level_of(cell) > level_of(lone) { level_of(cell) } else { level_of(lone) };
+        joined[cell][lone] = if cell == 0 { lone } else { level } as u8;
+        step += 1;
+    }
+    joined
+};
+
+/// What a sketch says of one row's tf.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading(u8);
+
+impl Reading {
+    const fn new(class: u8, is_exact: bool) -> Self {
+        Self(class | (!is_exact as u8) << 4)
+    }
+
+    /// It bounds the tf, as the quad's peak does.
+    #[inline(always)]
+    pub fn class(self) -> u8 {
+        self.0 % 16
+    }
+
+    /// Otherwise the tf may be less than the class's greatest, or even 0.
+    #[inline(always)]
+    pub fn is_exact(self) -> bool {
+        self.0 < 16
+    }
+}
+
+/// By which 64 rows of its strip a row is among, and by the byte that has its cell.
+type Readings = [[Reading; 256]; 8];
+
+/// Of coarse cells, and of full ones.
+static READINGS: [Readings; 2] = {
+    let (mut readings, mut step) = ([[[Reading(0); 256]; 8]; 2], 0);
+    while step < 8 * 256 {
+        let (eighth, byte) = (step / 256, step % 256);
+        let cell = byte >> (eighth / 4 * 4) & 15;
+        let class = COARSE_CLASSES[eighth % 4][cell];
+        readings[0][eighth][byte] = Reading::new(class, class == 0 || cell >= 4 && class < LAST_CLASS);
+
+        let (rows, own) = ((byte as u8 ^ INVERTED) >> 4, 1 << (eighth % 4));
+        let class = if rows & own != 0 { byte as u8 % 16 } else { 0 };
+        readings[1][eighth][byte] =
+            Reading::new(class, class <= if rows == own { LAST_EXACT_CLASS } else { 1 });
+        step += 1;
+    }
+    readings
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Sketch<'a> {
-    quads: &'a [u8],
-    /// Empty if every cell is kept.
-    starts: &'a [U32],
+    lines: &'a [Line],
     /// Goes on for a [`STRETCH`] past the last quad.
     peaks: &'a [u8],
+    full_from: FullFrom,
 }
 
-/// One strip: which cells it keeps, and those cells, followed by other bytes.
+/// The first row that has a full cell, which is the first of a quad, or past the last.
 #[derive(Clone, Copy)]
-pub(crate) struct Strip<'a> {
-    pub kept: &'a U64,
-    pub cells: &'a [u8; 64],
+struct FullFrom(u32);
+
+impl FullFrom {
+    #[inline(always)]
+    fn has(self, row: u32) -> bool {
+        row >= self.0
+    }
+
+    /// The line with a row's cell.
+    #[inline(always)]
+    fn line_of(self, row: u32) -> usize {
+        (row as usize + row.saturating_sub(self.0) as usize) / STRIP_ROWS as usize
+    }
+
+    /// The byte with a row's cell.
+    #[inline(always)]
+    fn place_of(self, row: u32) -> usize {
+        self.line_of(row) * LINE + row as usize % LINE
+    }
 }
 
-/// A quad with heads, followed by other bytes.
-#[derive(Clone, Copy)]
-pub(crate) struct PackedQuad<'a>(pub &'a [u8; MOST_QUAD_BYTES]);
-
-/// Up to a [`STRETCH`] of quads with heads, as a sweep reads them.
-#[derive(Clone, Copy)]
-pub(crate) struct Stretch<'a> {
-    /// A whole quad can be read from each start.
-    starts: [u32; STRETCH],
-    bytes: &'a [u8],
+/// The cells from some quad on, by strip. Coarse ones may be followed by full ones.
+pub(crate) enum Cells<'a> {
+    Coarse(&'a [Line]),
+    Full(&'a [[Line; 2]]),
 }
 
 impl<'a> Sketch<'a> {
-    /// Whether a list of `count` postings is swept as a sketch. Every list with a bitmap is.
+    /// Whether a list of `count` postings has a sketch. Just those with a bitmap do.
     #[inline]
     pub fn suits(count: usize, rows: u32) -> bool {
-        count >= FEWEST_POSTINGS.max(rows as usize / SKETCHED_ONE_IN)
+        is_dense(count, rows)
     }
 
-    #[inline]
-    fn keeps_every_cell(count: usize, rows: u32) -> bool {
-        count * FULL_ONE_IN >= rows as usize
+    /// Where as many of the segment's steps come before as have the word in few of their rows.
+    fn full_from(list: NewList<'_>, lengths: &Lengths) -> FullFrom {
+        let (rows, step, mut left, mut first) = (lengths.rows(), lengths.step_rows(), list.rows, 0);
+        for start in (0..rows).step_by(step as usize) {
+            let count = left.partition_point(|&row| row < start + step);
+            left = &left[count..];
+            if count * FULL_ONE_IN < step.min(rows - start) as usize {
+                first += step;
+            }
+        }
+        FullFrom(first.min(rows.next_multiple_of(QUAD_ROWS)))
     }
 
-    /// Appends the sketch of a list in a segment of `rows` rows.
-    pub fn write(list: NewList<'_>, rows: u32, out: &mut Vec<u8>) {
-        crate::wide::wide(
-            #[inline(always)]
-            || Self::write_with_any_instructions(list, rows, out),
-        );
-    }
-
-    #[inline(always)]
-    fn write_with_any_instructions(list: NewList<'_>, rows: u32, out: &mut Vec<u8>) {
-        let (quads, is_full) =
-            (rows.div_ceil(QUAD_ROWS) as usize, Self::keeps_every_cell(list.rows.len(), rows));
-        let mut heads = vec![if is_full { u64::MAX } else { 0 }; QUAD * quads];
-        if !is_full {
-            // Rows ascend, so a head is built in a register, and no row waits to read back what the last one stored.
-            let (mut last, mut head) = (0, 0);
-            for &row in list.rows {
-                let strip = (row / STRIP_ROWS) as usize;
-                head = select_unpredictable(strip == last, head, 0) | 1 << (row % 64);
-                (heads[strip], last) = (head, strip);
-            }
-        }
-
-        let (first, mut end) = (out.len(), out.len());
-        out.resize(
-            first + if is_full { quads * QUAD * LINE } else { quads * HEADS_BYTES + list.rows.len() },
-            0,
-        );
-        let (mut starts, mut cells_at) = (Vec::with_capacity(quads + 1), Vec::with_capacity(heads.len()));
-        for heads in heads.as_chunks::<QUAD>().0 {
-            if !is_full {
-                starts.push(U32::new((end - first) as u32));
-                out[end..][..HEADS_BYTES].copy_from_slice(heads.map(U64::new).as_bytes());
-                end += HEADS_BYTES;
-            }
-            for head in heads {
-                cells_at.push(end);
-                end += head.count_ones() as usize;
-            }
-        }
-        if let Some(&last) = starts.last() {
-            starts.push(U32::new((end - first) as u32));
-            end = first + last.get() as usize + MOST_QUAD_BYTES;
-        }
-        out.resize(end, 0);
-
-        let mut peaks = vec![0; quads + STRETCH];
-        let (cells, mut last_quad, mut peak) = (&mut out[..], 0, 0);
+    /// Appends the sketch of a list in a segment of these lengths.
+    pub fn write(list: NewList<'_>, lengths: &Lengths, out: &mut Vec<u8>) {
+        let (full_from, quads) = (Self::full_from(list, lengths), lengths.rows().div_ceil(QUAD_ROWS));
+        let (first, bytes) = (out.len(), full_from.place_of(quads * QUAD_ROWS));
+        out.resize(first + bytes + quads as usize + STRETCH, 0);
+        let (cells, peaks) = out[first..].split_at_mut(bytes);
+        let (mut last_quad, mut peak) = (0, 0);
         for (&row, &tf) in list.rows.iter().zip(list.tfs) {
-            let strip = (row / STRIP_ROWS) as usize;
             // On x86, a choice between bytes becomes a branch. So these are 32 bits wide.
             let class = u32::from(CLASSES[tf.min(255) as usize]);
-            let cell =
-                &mut cells[cells_at[strip] + (heads[strip] & ((1 << (row % 64)) - 1)).count_ones() as usize];
-            let stored = u32::from(*cell);
-            let if_empty = stored.wrapping_sub(1) >> u8::BITS;
-            let before = stored | if_empty & u32::from(INVERTED);
-            *cell = ((before & 0xf0 ^ 0x10 << (row / 64 % 4)) | class.max(stored & 0xf)) as u8;
-            peak = select_unpredictable(strip / QUAD == last_quad, peak, 0).max(class);
-            (peaks[strip / QUAD], last_quad) = (peak as u8, strip / QUAD);
+            let byte = &mut cells[full_from.place_of(row)];
+            let stored = u32::from(*byte);
+            *byte = if full_from.has(row) {
+                let if_empty = stored.wrapping_sub(1) >> u8::BITS;
+                let before = stored | if_empty & u32::from(INVERTED);
+                (before & 0xf0 ^ 0x10 << (row / 64 % 4)) | class.max(stored & 0xf)
+            } else {
+                let shift = row / 256 % 2 * 4;
+                let cell = stored >> shift & 15;
+                let joined = JOINED[cell as usize][lone_cell(row as usize / 64 % 4, class.min(3) as usize)];
+                stored ^ (cell ^ u32::from(joined)) << shift
+            } as u8;
+            let quad = (row / QUAD_ROWS) as usize;
+            peak = select_unpredictable(quad == last_quad, peak, 0).max(class);
+            (peaks[quad], last_quad) = (peak as u8, quad);
         }
-        out.extend_from_slice(starts.as_bytes());
-        out.extend_from_slice(&peaks);
     }
 
-    /// Reads all that [`Self::write`] appended for a list of `count` postings.
+    /// Reads all that [`Self::write`] appended.
     #[inline]
-    pub fn read(stored: &'a [u8], count: usize, rows: u32) -> Self {
+    pub fn read(stored: &'a [u8], rows: u32) -> Self {
         let quads = rows.div_ceil(QUAD_ROWS) as usize;
-        let starts = if Self::keeps_every_cell(count, rows) { 0 } else { quads + 1 };
+        let lines = stored.len().saturating_sub(quads + STRETCH) / LINE;
         let mut reader = Reader(stored);
         Self {
-            quads: reader.array(stored.len().saturating_sub(starts * size_of::<U32>() + quads + STRETCH)),
-            starts: reader.array(starts),
-            peaks: reader.0,
+            lines: reader.array(lines),
+            peaks: reader.array(quads + STRETCH),
+            full_from: FullFrom((4 * quads).saturating_sub(lines) as u32 * STRIP_ROWS),
         }
     }
 
-    #[inline(always)]
-    fn is_full(&self) -> bool {
-        self.starts.is_empty()
+    pub fn first_full_quad(&self) -> Option<usize> {
+        Some((self.full_from.0 / QUAD_ROWS) as usize).filter(|quad| quad + STRETCH < self.peaks.len())
     }
 
     #[inline(always)]
-    fn start(&self, quad: usize) -> usize {
-        if self.is_full() { quad * QUAD * LINE } else { self.starts[quad].get() as usize }
+    pub fn is_full_at(&self, quad: usize) -> bool {
+        self.full_from.has(quad as u32 * QUAD_ROWS)
+    }
+
+    #[inline(always)]
+    pub fn cells_from(&self, quad: usize) -> Cells<'a> {
+        let lines = &self.lines[self.full_from.line_of(quad as u32 * QUAD_ROWS)..];
+        if self.is_full_at(quad) { Cells::Full(lines.as_chunks().0) } else { Cells::Coarse(lines) }
+    }
+
+    #[inline(always)]
+    pub fn reading(&self, row: u32) -> Reading {
+        let byte = self.lines.as_flattened()[self.full_from.place_of(row)];
+        READINGS[usize::from(self.full_from.has(row))][row as usize / 64 % 8][usize::from(byte)]
+    }
+
+    /// That of a row's quad.
+    #[inline(always)]
+    pub fn peak(&self, row: u32) -> u8 {
+        self.peaks[(row / QUAD_ROWS) as usize] % 16
     }
 
     /// The greatest class in each quad from `first` on.
@@ -194,184 +257,21 @@ impl<'a> Sketch<'a> {
         self.peaks[first..].first_chunk().expect("the peaks are padded")
     }
 
-    /// Roughly, over all its strips.
-    #[inline(always)]
-    pub fn bytes_per_strip(&self) -> usize {
-        self.quads.len() / (QUAD * (self.peaks.len() - STRETCH))
-    }
-
-    /// The cells of each strip, if none is left out.
-    #[inline(always)]
-    pub fn full(&self) -> Option<&'a [[u8; 64]]> {
-        self.is_full().then_some(self.quads.as_chunks().0)
-    }
-
-    /// Sets `out` to the quads from `first` on, of a sketch that is not full.
-    #[inline(always)]
-    pub fn read_stretch(&self, first: usize, out: &mut Stretch<'a>) {
-        let own = &self.starts[first..];
-        tidemark_segment::prefetch(own.as_ptr().wrapping_add(3 * STRETCH));
-        // Only a damaged quad starts later.
-        let last = self.quads.len().checked_sub(MOST_QUAD_BYTES).expect("the quads are padded") as u32;
-        out.bytes = self.quads;
-        if let Some(&own) = own.first_chunk::<STRETCH>() {
-            out.starts = std::array::from_fn(|quad| own[quad].get().min(last));
-        } else {
-            out.starts = [0; STRETCH];
-            out.starts.iter_mut().zip(own).for_each(|(start, own)| *start = own.get().min(last));
-        }
-    }
-
-    #[inline(always)]
-    pub fn strip(&self, strip: usize) -> Strip<'a> {
-        match self.full() {
-            Some(strips) => Strip { kept: &U64::MAX_VALUE, cells: &strips[strip] },
-            None => self.packed_strip(strip),
-        }
-    }
-
-    /// The same for a sketch that is not full.
-    #[inline(always)]
-    pub fn packed_strip(&self, strip: usize) -> Strip<'a> {
-        self.packed_quad(strip / QUAD).strip(strip % QUAD)
-    }
-
-    #[inline(always)]
-    fn packed_quad(&self, quad: usize) -> PackedQuad<'a> {
-        let start = self.starts[quad].get() as usize;
-        PackedQuad(self.quads[start..start + MOST_QUAD_BYTES].first_chunk().expect("it has that many"))
-    }
-
-    /// Starts loading the peaks of some quads, as far as there are any.
     #[inline(always)]
     pub fn prefetch_peaks(&self, quads: Range<usize>) {
-        prefetch_all(self.peaks, quads);
-    }
-
-    #[inline(always)]
-    pub fn prefetch_starts(&self, quads: Range<usize>) {
-        prefetch_all(self.starts, quads.start..quads.end + 1);
-    }
-
-    /// Starts loading what a sweep from `first` on reads before anything that it has asked for itself.
-    #[inline(always)]
-    pub fn prefetch_sweep(&self, first: usize) {
-        let start = if first == 0 { 0 } else { self.start(first) };
-        prefetch_all(self.quads, start..start + BYTES_AHEAD);
-        self.prefetch_starts(first..first + BYTES_AHEAD / HEADS_BYTES);
-    }
-
-    /// The bytes of some quads, as far as there are any.
-    #[inline(always)]
-    pub fn bytes_of(&self, quads: Range<usize>) -> &'a [u8] {
-        let count = self.peaks.len() - STRETCH;
-        self.quads
-            .get(self.start(quads.start.min(count))..self.start(quads.end.min(count)))
-            .unwrap_or_default()
-    }
-
-    /// The first of two steps that bring in a whole quad.
-    #[inline(always)]
-    pub fn prefetch_quad_start(&self, quad: usize) {
-        prefetch(self.starts, if self.is_full() { 0 } else { quad + 1 });
+        prefetch(self.peaks, quads.start);
+        prefetch(self.peaks, quads.end);
     }
 
     #[inline(always)]
     pub fn prefetch_quad(&self, quad: usize) {
-        let Some(&[start, end]) = self.starts.get(quad..).and_then(<[U32]>::first_chunk) else {
-            return (0..QUAD).for_each(|strip| prefetch(self.quads, (QUAD * quad + strip) * LINE));
-        };
-        let [start, end] = [start, end].map(|at| at.get() as usize);
-        // The last strip is read as a whole line, wherever it ends.
-        let last = end + LINE - 1;
-        for line in 0..3 {
-            prefetch(self.quads, last.min(start + line * LINE));
-        }
-        if last >= start + 2 * LINE {
-            (3..5).for_each(|line| prefetch(self.quads, last.min(start + line * LINE)));
-        }
+        let [first, end] = [quad, quad + 1].map(|quad| self.full_from.line_of(quad as u32 * QUAD_ROWS));
+        (first..end).for_each(|line| prefetch(self.lines, line));
     }
 
-    /// The first of two steps that let the cache misses of many strips overlap.
+    /// Starts loading what [`Self::reading`] reads.
     #[inline(always)]
-    pub fn prefetch_start(&self, strip: usize) {
-        if self.is_full() { prefetch(self.quads, strip * LINE) } else { prefetch(self.starts, strip / QUAD) }
-    }
-
-    /// Where a strip's cells start is in the heads, so this goes by the mean of its quad.
-    #[inline(always)]
-    pub fn prefetch_strip(&self, strip: usize) {
-        let Some(&[start, end]) = self.starts.get(strip / QUAD..).and_then(<[U32]>::first_chunk) else {
-            return prefetch(self.quads, strip * LINE);
-        };
-        let (start, cells) =
-            (start.get() as usize, end.get().wrapping_sub(start.get()).saturating_sub(HEADS_BYTES as u32));
-        let own = start + HEADS_BYTES + cells as usize * (strip % QUAD) / QUAD;
-        prefetch(self.quads, start);
-        prefetch(self.quads, own);
-        prefetch(self.quads, own + LINE - 1);
-    }
-}
-
-/// Starts loading as much of a range as the slice has.
-#[inline(always)]
-fn prefetch_all<T>(slice: &[T], range: Range<usize>) {
-    let (mut at, end) = (range.start, range.end.min(slice.len()));
-    while at < end {
-        prefetch(slice, at);
-        at += LINE / size_of::<T>();
-    }
-    if range.start < end {
-        prefetch(slice, end - 1);
-    }
-}
-
-/// The class that bounds a row's tf, and whether that is its tf. `quarter` has a bit for which of the cell's rows it is.
-#[inline(always)]
-pub(crate) fn class_in(cell: u8, quarter: u8) -> (u8, bool) {
-    let rows = (cell ^ INVERTED) >> 4;
-    let class = if rows & quarter != 0 { cell & 0xf } else { 0 };
-    (class, class <= if rows == quarter { LAST_EXACT_CLASS } else { 1 })
-}
-
-impl<'a> PackedQuad<'a> {
-    #[inline(always)]
-    pub fn strip(self, place: usize) -> Strip<'a> {
-        let cells = &self.0[HEADS_BYTES + self.cells_before(place)..];
-        Strip {
-            kept: &self.heads()[place],
-            cells: cells.first_chunk().expect("a strip keeps at most a line"),
-        }
-    }
-
-    #[inline(always)]
-    fn heads(self) -> &'a [U64; QUAD] {
-        transmute_ref!(self.0.first_chunk::<HEADS_BYTES>().expect("it has heads"))
-    }
-
-    /// How many cells the strips before this place keep.
-    #[inline(always)]
-    fn cells_before(self, place: usize) -> usize {
-        let kept = |at: usize| self.heads()[at].get().count_ones() << (8 * at);
-        // Each byte of the product is the sum of the bytes below it.
-        ((kept(0) | kept(1) | kept(2)).wrapping_mul(0x0101_0100) >> (8 * place)) as u8 as usize
-    }
-
-    /// Starts loading the quad that a sweep comes to some time after this one.
-    #[inline(always)]
-    pub fn prefetch_ahead(self) {
-        (0..3).for_each(|line| {
-            tidemark_segment::prefetch(self.0.as_ptr().wrapping_add(BYTES_AHEAD + line * LINE))
-        });
-    }
-}
-
-impl<'a> Stretch<'a> {
-    pub const NONE: Self = Self { starts: [0; STRETCH], bytes: &[0; MOST_QUAD_BYTES] };
-
-    #[inline(always)]
-    pub fn quad(&self, place: usize) -> PackedQuad<'a> {
-        // SAFETY: `Sketch::stretch` and `Self::NONE` leave at least `MOST_QUAD_BYTES` of `bytes` after each start.
-        PackedQuad(unsafe { &*self.bytes.as_ptr().add(self.starts[place % STRETCH] as usize).cast() })
+    pub fn prefetch_row(&self, row: u32) {
+        prefetch(self.lines.as_flattened(), self.full_from.place_of(row));
     }
 }

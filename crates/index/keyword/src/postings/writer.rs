@@ -15,6 +15,11 @@ pub(crate) const PADDING: [u8; 64] = [0; 64];
 /// sweep would read more bytes than it saves: at the limit a bitmap takes 7.5 a posting, and blocks take 1.1.
 const DENSE_ONE_IN: usize = 48;
 
+#[inline(always)]
+pub(super) fn is_dense(postings: usize, segment_rows: u32) -> bool {
+    postings > BLOCK && postings * DENSE_ONE_IN >= segment_rows as usize
+}
+
 /// One word's postings in a segment: at least one row, ascending, and the word's tf in each.
 #[derive(Clone, Copy)]
 pub(crate) struct NewList<'a> {
@@ -27,7 +32,7 @@ impl NewList<'_> {
     #[inline(always)]
     pub fn write(self, lengths: &Lengths, positions_at: usize, out: &mut Vec<u8>) {
         let Self { rows, tfs } = self;
-        let dense = rows.len() > BLOCK && rows.len() * DENSE_ONE_IN >= lengths.rows() as usize;
+        let dense = is_dense(rows.len(), lengths.rows());
         let (mut large, mut narrow, mut middling) = (0, 0, 0);
         for (&row, &tf) in rows.iter().zip(tfs) {
             let width = lengths.position_width(row);

@@ -2,48 +2,43 @@
 //!
 //! | Rows that pass | Way |
 //! | --- | --- |
-//! | Very few | They are listed, and only their strips are probed |
-//! | So few that the others would keep many strips alive | Each strip gets a mask |
+//! | Very few | They are listed, and only they are probed |
+//! | So few that many others would stay alive | Each piece gets a mask |
 //! | More | Only the finalists are tested |
-
-use std::ops::Range;
 
 use fixedbitset::Block;
 
-use super::{plan::Plan, scatter::STRIPS, stream::grow, window::Window};
-use crate::postings::{QUAD, STRIP_ROWS};
+use super::{
+    plan::Plan,
+    route::{Piece, Route},
+};
+use crate::postings::{QUAD_ROWS, STRETCH};
 
 /// Rows are listed if at most one in this many passes, and that takes no more than these nanoseconds for each row of
 /// the segment.
 const LISTED_ONE_IN: f32 = 1024.0;
 const MOST_LISTING_COST: f32 = 0.02;
-/// Masks are used if under this share of the swept rows pass, or if without them over one strip in so many stays alive.
-const MASKED_SHARE: f32 = 0.004;
-const ALIVE_ONE_IN: usize = 6;
-/// They stay on once the filter has turned away a finalist for every so many strips of a window.
-const FAILING_ONE_IN: usize = 4;
-/// Smaller windows come first, when there is no threshold and every row is a finalist.
-const TELLING_STRIPS: usize = 256;
+/// If under this share of the route's rows pass, they are *scarce*. Probing them all is then no dearer than a sweep.
+const SCARCE_SHARE: f32 = 0.004;
+/// Masks are also used if without them over so many rows of a quad stay alive.
+const ALIVE_A_QUAD: f32 = 1.5;
+/// They stay on once the filter has turned away a finalist for each quad of a window. Windows smaller than this come
+/// first, when there is no threshold and every row is a finalist.
+const TELLING_QUADS: usize = 64;
 
-/// A bit for each row of a strip.
-pub(super) type Bits = [Block; 4];
-
-/// The segment's rows that pass its filter, ascending, if they are few enough to start from.
-pub(super) fn few_rows(plan: &Plan<'_>) -> Option<Vec<u32>> {
-    let filter = plan.filter.filter(|_| plan.share * LISTED_ONE_IN <= 1.0)?;
-    (filter.listing_cost() <= MOST_LISTING_COST).then(|| {
-        let mut rows = Vec::new();
-        filter.list(0..plan.lengths.rows(), &mut rows);
-        rows
-    })
-}
+/// A bit for each row of a piece, by quad and strip.
+pub(super) type Passing = [[[Block; 8]; 2]; STRETCH];
 
 #[derive(Default)]
 pub(super) struct Masks {
-    /// For each strip of the window, the rows that may pass. It means something only while `are_on`.
-    passing: Vec<Bits>,
+    /// The segment's rows that pass, ascending, if they are few enough to start from; and how many have been passed.
+    listed: Option<Vec<u32>>,
+    next: usize,
+    are_scarce: bool,
+    /// The rows of the current piece that may pass. It means something only while `are_on`.
+    passing: Passing,
     are_on: bool,
-    /// Every row that they leave does pass.
+    /// Every row that they leave in this window does pass.
     are_exact: bool,
     /// They would have paid in the last window.
     are_needed: bool,
@@ -56,65 +51,69 @@ impl Masks {
         (self.are_needed, self.are_kept) = (true, false);
     }
 
-    /// Makes the window's masks, if they are worth it.
-    #[inline(always)]
-    pub fn begin_window(&mut self, plan: &Plan<'_>, window: &Window) {
-        (self.are_on, self.are_exact) = (false, false);
-        let swept_share = plan.quads.map_or(1.0, |quads| quads.count_ones(..) as f32 / quads.len() as f32);
-        let pays = self.are_needed || self.are_kept || plan.share < MASKED_SHARE * swept_share;
-        let Some(filter) = plan.filter.filter(|_| pays) else { return };
-        self.turn_on(window);
-        let mut sift = |strips: Range<usize>| {
-            let first = window.base + strips.start as u32 * STRIP_ROWS;
-            let blocks = self.passing[strips].as_flattened_mut();
-            blocks.fill(Block::MAX);
-            let count = blocks.len().min((window.rows.end - first).div_ceil(64) as usize);
-            self.are_exact &= filter.sift(first, &mut blocks[..count]);
-        };
-        if plan.quads.is_none() {
-            return sift(window.strips());
-        }
-        for zone in window.zones() {
-            let mut left = zone.strips;
-            while left != 0 {
-                let first = left.trailing_zeros() as usize;
-                let count = (left >> first).trailing_ones() as usize;
-                let start = QUAD * zone.quads.start + first;
-                sift(start..start + count);
-                left &= left.wrapping_add(1 << first);
-            }
-        }
+    /// It also sets the route.
+    pub fn begin_segment(&mut self, plan: &Plan<'_>, route: &mut Route) {
+        let rows = plan.lengths.rows();
+        let filter = plan.filter.filter(|_| plan.share * LISTED_ONE_IN <= 1.0);
+        self.listed = filter.filter(|filter| filter.listing_cost() <= MOST_LISTING_COST).map(|filter| {
+            let mut listed = Vec::new();
+            filter.list(0..rows, &mut listed);
+            listed
+        });
+        route.begin_segment(plan, self.listed.as_deref());
+        let routed = (route.count() * QUAD_ROWS as usize).min(rows as usize);
+        self.are_scarce = self.listed.is_some() || plan.passing_rows() < SCARCE_SHARE * routed as f32;
+        self.next = 0;
     }
 
-    /// The caller must then set the exact mask of every strip that may stay alive.
+    /// If so, the masks are on.
     #[inline(always)]
-    pub fn turn_on(&mut self, window: &Window) -> &mut [Bits] {
-        (self.are_on, self.are_exact) = (true, true);
-        grow(&mut self.passing, window.strips().end + STRIPS, [0; 4]);
-        &mut self.passing
+    pub fn are_scarce(&self) -> bool {
+        self.are_scarce
     }
 
-    /// The masks, if they are on. They run on for a zone past the window.
-    #[inline(always)]
-    pub fn get(&self) -> Option<&[Bits]> {
-        self.are_on.then_some(&self.passing)
+    pub fn begin_window(&mut self, plan: &Plan<'_>) {
+        self.are_on = plan.filter.is_some() && (self.are_needed || self.are_kept || self.are_scarce);
+        self.are_exact = self.are_on;
     }
 
-    /// Says about how many strips a sweep would have left alive with no masks.
-    #[inline(always)]
-    pub fn note_alive(&mut self, strips: usize, window: &Window) {
-        let swept: u32 = window.zones().iter().map(|zone| zone.strips.count_ones()).sum();
-        self.are_needed = strips * ALIVE_ONE_IN > swept as usize;
+    pub fn are_listed(&self) -> bool {
+        self.listed.is_some()
     }
 
-    /// Drops the finalists that fail the filter, and that no mask has kept out.
+    /// The rows of the next piece that pass, if they are listed.
     #[inline(always)]
-    pub fn retain(&mut self, plan: &Plan<'_>, window: &Window, finalists: &mut Vec<u32>) {
+    pub fn take_listed(&mut self, piece: Piece) -> Option<&[u32]> {
+        let left = &self.listed.as_ref()?[self.next..];
+        let count = left.iter().take_while(|&&row| row < piece.rows().end).count();
+        self.next += count;
+        Some(&left[..count])
+    }
+
+    /// Makes a piece's masks, if they are on.
+    #[inline(always)]
+    pub fn of(&mut self, plan: &Plan<'_>, piece: Piece) -> Option<&Passing> {
+        let (filter, rows) = (plan.filter.filter(|_| self.are_on)?, piece.rows());
+        let blocks = &mut self.passing.as_flattened_mut().as_flattened_mut()[..rows.len() / 64];
+        blocks.fill(Block::MAX);
+        let count = blocks.len().min((plan.lengths.rows() - rows.start).div_ceil(64) as usize);
+        self.are_exact &= filter.sift(rows.start, &mut blocks[..count]);
+        Some(&self.passing)
+    }
+
+    /// Says about how many rows of a window would have been alive with no masks.
+    #[inline(always)]
+    pub fn note_alive(&mut self, rows: usize, quads: usize) {
+        self.are_needed = rows as f32 > ALIVE_A_QUAD * quads as f32;
+    }
+
+    /// Drops the finalists of a window that fail the filter, and that no mask has kept out.
+    #[inline(always)]
+    pub fn retain(&mut self, plan: &Plan<'_>, quads: usize, finalists: &mut Vec<u32>) {
         if let Some(filter) = plan.filter.filter(|_| !self.are_exact && !finalists.is_empty()) {
             let before = finalists.len();
             filter.retain(finalists);
-            self.are_kept |=
-                (before - finalists.len()) * FAILING_ONE_IN > window.strips().len().max(TELLING_STRIPS);
+            self.are_kept |= before - finalists.len() > quads.max(TELLING_QUADS);
         }
     }
 }

@@ -1,135 +1,204 @@
-//! Adds up the rare lists' bounds in one zone, posting by posting.
+//! Adds up the sparse lists' bounds in one piece, posting by posting, and keeps their rows until the window ends.
 
-use zerocopy::IntoBytes;
+use std::ops::Range;
 
 use super::{
-    kernels::{Kernels, LANES, Sums},
+    cursor::Cursor,
+    grow,
+    kernels::{Kernels, LANES},
     plan::Plan,
-    stream::{Entry, ROW_SHIFT, Stream, grow},
-    window::{Window, Zone},
+    route::Piece,
+    window::Window,
 };
-use crate::postings::{QUAD, STRETCH};
+use crate::{
+    encoding::ones,
+    postings::{BLOCK, CLASSES, LAST_CLASS, Line, QUAD_ROWS, STRETCH},
+    segment::MAX_ZONE_ROWS,
+};
 
-/// The strips of the largest zone.
-pub(super) const STRIPS: usize = QUAD * STRETCH;
-/// The entries that are added between two tests for the end.
+/// The postings that are added between two tests for the end.
 const STEP: usize = 8;
-/// Entries that add nothing, each to a row of its own so that none waits for another.
-const FILLERS: [Entry; LANES] = {
-    let (mut fillers, mut row) = ([0; LANES], 0);
-    while row < LANES {
-        (fillers[row], row) = ((row as u32) << ROW_SHIFT, row + 1);
+/// With fewer postings than this for each quad, going through them again is quicker than going through all the sums.
+const FEW_A_QUAD: usize = 8;
+
+/// A byte for each row of a strip.
+pub(super) type Strip = [Line; 8];
+
+/// There is one for any row of 16 bits, so that none has to be checked. Only a piece's are used.
+#[repr(C, align(64))]
+struct Sums([u8; 1 << u16::BITS]);
+
+impl Default for Sums {
+    fn default() -> Self {
+        Self([0; _])
     }
-    fillers
-};
-/// There is a sum for any row of 16 bits, so that none has to be checked. Only a zone's are used.
-const REACH: usize = 1 << u16::BITS;
-/// From this many entries on, it is quicker to clear whole strips.
-const MANY: usize = 192;
+}
+
+/// One list's postings in one piece.
+#[derive(Clone, Copy)]
+struct Span {
+    /// Where they end among the offsets.
+    end: u32,
+    /// From a place among the offsets to its posting. It wraps.
+    to_posting: u32,
+}
 
 #[derive(Default)]
 pub(super) struct Scatter {
-    /// One for each rare list, and any that other segments needed.
-    streams: Vec<Stream>,
-    lists: usize,
-    /// All lists' entries in the zone, and how many there are, with some that add nothing to make whole steps.
-    entries: Vec<Entry>,
-    count: usize,
-    /// For each of those, its row's sum once it had been added.
-    reached: Vec<u8>,
-    /// Between zones they are 0.
-    sums: Vec<Sums>,
+    /// One for each sparse list, and any that other segments needed.
+    cursors: Vec<Cursor>,
+    /// The rows of the window's postings, by piece and then by list, each counted from its piece's first.
+    offsets: Vec<u16>,
+    /// For each piece and list.
+    spans: Vec<Span>,
+    /// Each piece's first row, and where its offsets start.
+    first_rows: Vec<u32>,
+    starts: Vec<u32>,
+    /// The places of the last piece's offsets, and their bounds.
+    last: Range<usize>,
+    bounds: Vec<u8>,
+    /// Between pieces they are 0.
+    sums: Box<Sums>,
 }
 
 impl Scatter {
-    pub fn begin_segment(&mut self, plan: &Plan<'_>) {
-        self.sums.resize(REACH / size_of::<Sums>(), Sums::ZERO);
-        self.lists = plan.rare.len();
-        self.streams.resize_with(self.streams.len().max(self.lists), Stream::default);
-        self.streams[..self.lists].iter_mut().for_each(Stream::forget);
+    #[inline(always)]
+    pub fn begin_segment(&mut self, plan: &Plan<'_>, first: Piece) {
+        grow(&mut self.cursors, plan.sparse.len(), Cursor::default());
+        for (cursor, list) in self.cursors.iter_mut().zip(&plan.sparse) {
+            cursor.begin(list);
+            cursor.expect(list, first.rows());
+        }
+    }
+
+    pub fn begin_window(&mut self) {
+        self.spans.clear();
+        self.first_rows.clear();
+        self.starts.clear();
+        self.last = 0..0;
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.entries) + self.streams.iter().map(Stream::bytes).sum::<usize>()
+        size_of_val(&*self.cursors) + size_of_val(&*self.offsets) + self.spans.capacity() * size_of::<Span>()
     }
 
-    /// One for each rare list.
+    /// Those of the whole window.
     #[inline(always)]
-    pub fn streams(&self) -> &[Stream] {
-        &self.streams[..self.lists]
+    pub fn postings(&self) -> usize {
+        self.last.end
     }
 
-    /// Decodes a window's postings, and returns how many there are.
+    /// Adds up the window's current piece, and starts loading the next.
     #[inline(always)]
-    pub fn load(&mut self, kernels: impl Kernels, plan: &Plan<'_>, window: &Window) -> usize {
-        let mut postings = 0;
-        for (&(index, blocks), stream) in plan.rare.iter().zip(&mut self.streams) {
-            stream.load(kernels, &plan.lists[index], &blocks, window);
-            stream.prefetch_next(&plan.lists[index]);
-            postings += stream.len();
+    pub fn add(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &Plan<'_>,
+        window: &Window,
+        piece: Piece,
+        next: Piece,
+    ) {
+        // A tf of 15 stands for all larger ones.
+        let classes = std::array::from_fn(|tf| if tf < 15 { CLASSES[tf] } else { LAST_CLASS });
+        let (start, rows, mut count) = (self.last.end, piece.rows(), 0);
+        self.first_rows.push(rows.start);
+        self.starts.push(start as u32);
+        for (cursor, list) in self.cursors.iter_mut().zip(&plan.sparse) {
+            cursor.expect(list, next.rows());
+            grow(&mut self.offsets, start + count + MAX_ZONE_ROWS + BLOCK, 0);
+            grow(&mut self.bounds, count + MAX_ZONE_ROWS + BLOCK, 0);
+            let to_posting = cursor.seek(kernels, list, rows.start).wrapping_sub(start + count) as u32;
+            let table = kernels.look_up(window.table(list.list), &classes);
+            let room = (&mut self.offsets[start + count..], &mut self.bounds[count..]);
+            count += cursor.take(kernels, list, rows.clone(), &table, room);
+            self.spans.push(Span { end: (start + count) as u32, to_posting });
         }
-        grow(&mut self.entries, postings + LANES, 0);
-        postings
+        self.last = start..start + count;
+        if count > 0 {
+            self.bounds[count..][..STEP].fill(0);
+            let padded = count.next_multiple_of(STEP);
+            add_each(&mut self.sums, &self.offsets[start..][..padded], &self.bounds[..padded]);
+        }
     }
 
-    /// Adds up the next zone. Returns a bit for each strip in which some sum reaches what its quad `needs`, if those
-    /// are given.
     #[inline(always)]
-    pub fn add(&mut self, kernels: impl Kernels, zone: &Zone, needs: Option<&[u8; STRETCH]>) -> u64 {
-        let mut count = 0;
-        for stream in &mut self.streams[..self.lists] {
-            count += stream.take(kernels, zone, &mut self.entries[count..]);
-        }
-        self.count = count.next_multiple_of(STEP);
-        if count == 0 {
-            return 0;
-        }
-        self.entries[count..][..LANES].copy_from_slice(&FILLERS);
-        grow(&mut self.reached, count + LANES, 0);
-        self.reached[count..][..LANES].fill(0);
-        let (sums, steps) = (by_row(&mut self.sums), in_steps(&self.entries[..self.count]));
-        for (step, reached) in steps.iter().zip(self.reached.as_chunks_mut::<STEP>().0) {
-            for (entry, reached) in step.iter().zip(reached) {
-                let sum = &mut sums[row_of(entry)];
-                *sum = sum.saturating_add(entry[0]);
-                *reached = *sum;
+    pub fn are_few(&self, piece: Piece) -> bool {
+        self.last.len() < FEW_A_QUAD * piece.span().len()
+    }
+
+    /// Visits each posting's row, counted from the piece's first, if its sum reaches what its quad needs. It clears
+    /// the sums if `CLEARS`, and then visits no row twice, provided that no need is 0.
+    #[inline(always)]
+    pub fn reaching<const CLEARS: bool>(&mut self, needs: &[u8; STRETCH], mut visit: impl FnMut(u32, u8)) {
+        for &offset in &self.offsets[self.last.clone()] {
+            let sum = &mut self.sums.0[usize::from(offset)];
+            let sum = if CLEARS { std::mem::take(sum) } else { *sum };
+            if sum >= needs[usize::from(offset) / QUAD_ROWS as usize % STRETCH] {
+                visit(offset.into(), sum);
             }
         }
-        let entries = self.entries[..count.next_multiple_of(LANES)].as_chunks().0;
-        needs.map_or(0, |needs| kernels.strips_reaching(entries, self.reached.as_chunks().0, needs))
     }
 
+    /// Those of the piece, by quad.
     #[inline(always)]
-    pub fn sums(&self) -> &[[Sums; QUAD]; STRETCH] {
-        self.sums.as_chunks().0.first_chunk().expect("a segment has begun")
+    pub fn sums(&mut self) -> &mut [[Strip; 2]; STRETCH] {
+        let strips = self.sums.0.as_chunks_mut().0.as_chunks_mut().0;
+        strips.as_chunks_mut().0.first_chunk_mut().expect("they have a zone")
     }
 
-    /// Undoes [`Self::add`].
+    /// That of a row, counted from the piece's first.
     #[inline(always)]
-    pub fn clear(&mut self, zone: &Zone) {
-        if self.count >= MANY {
-            return self.sums[..QUAD * zone.quads.len()].fill(Sums::ZERO);
+    pub fn sum(&self, offset: u32) -> u8 {
+        self.sums.0[usize::from(offset as u16)]
+    }
+
+    /// Undoes [`Self::add`], in all but the quads that are `clear`.
+    #[inline(always)]
+    pub fn clear(&mut self, piece: Piece, clear: u16) {
+        let others = !u64::from(clear) & ((1 << piece.span().len()) - 1);
+        if self.last.len() < FEW_A_QUAD * others.count_ones() as usize {
+            self.offsets[self.last.clone()].iter().for_each(|&offset| self.sums.0[usize::from(offset)] = 0);
+        } else {
+            ones(others).for_each(|quad| self.sums()[quad as usize % STRETCH] = [[[0; _]; _]; _]);
         }
-        let sums = by_row(&mut self.sums);
-        for step in in_steps(&self.entries[..self.count]) {
-            step.iter().for_each(|entry| sums[row_of(entry)] = 0);
+    }
+
+    /// Visits each sparse list that has a row of the window, by its place among those, with the row's posting.
+    #[inline(always)]
+    pub fn find(&self, kernels: impl Kernels, lists: usize, row: u32, mut visit: impl FnMut(usize, usize)) {
+        let piece = self.first_rows.partition_point(|&first| first <= row) - 1;
+        let spans = &self.spans[piece * lists..][..lists];
+        let Some(last) = spans.last() else { return };
+        let (start, sought) = (self.starts[piece], (row - self.first_rows[piece]) as u16);
+        let steps = self.offsets[start as usize..].as_chunks().0;
+        for (first, offsets) in (start..last.end).step_by(2 * LANES).zip(steps) {
+            for at in ones(kernels.equal(offsets, sought).into()).map(|lane| first + lane) {
+                let list = spans.partition_point(|span| span.end <= at);
+                if let Some(span) = spans.get(list) {
+                    visit(list, at.wrapping_add(span.to_posting) as usize);
+                }
+            }
         }
     }
 }
 
-/// As bytes, so that the row and the bound each take one load and nothing more.
-#[inline(always)]
-fn in_steps(entries: &[Entry]) -> &[[[u8; 4]; STEP]] {
-    const { assert!(cfg!(target_endian = "little") && ROW_SHIFT == 8) };
-    entries.as_bytes().as_chunks().0.as_chunks().0
+#[inline(never)]
+fn add_each(Sums(sums): &mut Sums, offsets: &[u16], bounds: &[u8]) {
+    for (offsets, bounds) in offsets.as_chunks::<STEP>().0.iter().zip(bounds.as_chunks::<STEP>().0) {
+        for (&offset, &bound) in offsets.iter().zip(bounds) {
+            let sum = &mut sums[usize::from(offset)];
+            let is_over;
+            (*sum, is_over) = sum.overflowing_add(bound);
+            // A saturating sum takes twice the instructions, and nearly none is too large.
+            if is_over {
+                saturate(sum);
+            }
+        }
+    }
 }
 
-#[inline(always)]
-fn row_of(entry: &[u8; 4]) -> usize {
-    u16::from_le_bytes([entry[1], entry[2]]).into()
-}
-
-#[inline(always)]
-fn by_row(sums: &mut [Sums]) -> &mut [u8; REACH] {
-    sums.as_mut_bytes().first_chunk_mut().expect("a segment has begun")
+#[cold]
+#[inline(never)]
+fn saturate(sum: &mut u8) {
+    *sum = u8::MAX;
 }

@@ -1,249 +1,160 @@
-//! Adds the first sketches to a zone's quads, each with its sums in registers. This is the loop that a search spends
+//! Adds the first sketches to a piece's strips, each with its sums in registers. This is the loop that a search spends
 //! most time in.
 
-mod lines;
-
-use lines::Lines;
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::{
-    kernels::{Kernels, Sums},
-    masks::Bits,
-    route::Route,
-    scatter::STRIPS,
-    survivors::Room,
-    window::{Table, Window, Zone},
+    kernels::Kernels,
+    masks::Passing,
+    plan::Sketched,
+    route::{MOST_AHEAD, Piece},
+    scatter::Strip,
+    window::{Table, Window},
 };
 use crate::{
-    encoding::ones,
-    postings::{BYTES_AHEAD, QUAD, STRETCH, Sketch, Stretch},
+    encoding::{ones, prefetch},
+    postings::{COARSE_CLASSES, Cells, Line, STRETCH, STRIP_ROWS},
 };
 
-type Cells = [u8; 64];
+/// About this many quads of all the swept sketches together are on their way from memory.
+const QUADS_IN_FLIGHT: usize = 48;
+const LEAST_AHEAD: usize = 3;
 
-/// The first bit of each quad that has one for some strip.
+/// How many quads ahead so many swept sketches are asked for.
 #[inline(always)]
-pub(super) fn quads_of(strips: u64) -> u64 {
-    (strips | strips >> 1 | strips >> 2 | strips >> 3) & 0x1111_1111_1111_1111
+pub(super) fn lead(swept: usize) -> usize {
+    (QUADS_IN_FLIGHT / swept.max(1)).clamp(LEAST_AHEAD, MOST_AHEAD)
 }
 
-/// The sketches that are swept, as they are read in one zone.
-pub(super) struct Swept<'a, K: Kernels> {
-    pub route: Route,
-    next_zone: Lines,
-    packed: Vec<(K::Adder, Stretch<'a>)>,
-    full: Vec<(K::Adder, &'a [[Cells; QUAD]])>,
+/// The sketches that are swept, as they are read in one piece.
+#[derive(Default)]
+pub(super) struct Swept<'a> {
+    /// With a table for each of a cell's rows.
+    coarse: Vec<([Table; 4], &'a [Line])>,
+    full: Vec<(Table, &'a [[Line; 2]])>,
 }
 
-/// What a zone's quads start from and have to reach.
-#[derive(Clone, Copy)]
-pub(super) struct Task<'a> {
-    /// A bit for each strip that may have a finalist.
-    pub wanted: u64,
-    pub scattered: &'a [[Sums; QUAD]; STRETCH],
-    pub needs: &'a [u8; STRETCH],
-    pub passing: Option<&'a [Bits; STRIPS]>,
+/// What a piece's rows start from and have to reach.
+pub(super) struct Task<'t> {
+    pub piece: Piece,
+    /// Those of its quads that may have a finalist.
+    pub wanted: u16,
+    /// For each of its quads, the one to start loading.
+    pub later: &'t [u32],
+    pub needs: &'t [u8; STRETCH],
+    pub passing: Option<&'t Passing>,
 }
 
-impl Task<'_> {
-    /// Pushes the strips that are alive with no sketch added.
+impl<'a> Swept<'a> {
     #[inline(always)]
-    pub fn keep_as_scattered(&self, kernels: impl Kernels, alive: &mut Room<'_>) {
-        for strip in ones(self.wanted).map(|strip| strip as usize % STRIPS) {
-            let (sums, need) = (&self.scattered[strip / QUAD][strip % QUAD], self.needs[strip / QUAD]);
-            let rows = self.passing.map(|all| &all[strip]);
-            alive.push_if(rows.is_none() || kernels.any_reaches(sums, need, rows), strip, sums);
-        }
-    }
-}
-
-impl<'a, K: Kernels> Swept<'a, K> {
-    pub fn new() -> Self {
-        Self { route: Route::default(), next_zone: Lines::default(), packed: Vec::new(), full: Vec::new() }
-    }
-
-    #[inline(always)]
-    pub fn begin_window(&mut self, kernels: K, sketches: &[(Sketch<'a>, f32)]) {
-        let full = sketches.iter().filter(|(sketch, _)| sketch.full().is_some()).count();
-        self.packed.resize(sketches.len() - full, (kernels.adder(&Table::default()), Stretch::NONE));
-        self.full.resize(full, (kernels.adder(&Table::default()), &[]));
-    }
-
-    #[inline(always)]
-    pub fn enter(&mut self, kernels: K, sketches: &[(Sketch<'a>, f32)], window: &Window, zone: &Zone) {
-        let first = window.base_quad() + zone.quads.start;
-        if !self.route.is_on() {
-            let next = first + zone.quads.len();
-            self.next_zone.list(sketches, next..next + zone.quads.len());
-        }
-        let (mut packed, mut full) = (self.packed.iter_mut(), self.full.iter_mut());
-        for ((sketch, _), table) in sketches.iter().zip(window.tables_of(zone)) {
-            match sketch.full() {
-                Some(cells) => {
-                    *full.next().expect("they were counted") =
-                        (kernels.adder(table), &cells.as_chunks().0[first..])
-                }
-                None => {
-                    let own = packed.next().expect("they were counted");
-                    own.0 = kernels.adder(table);
-                    sketch.read_stretch(first, &mut own.1);
+    pub fn enter(&mut self, kernels: impl Kernels, swept: &[Sketched<'a>], window: &Window, piece: Piece) {
+        self.coarse.clear();
+        self.full.clear();
+        for Sketched { sketch, list, .. } in swept {
+            let table = window.table(*list);
+            match sketch.cells_from(piece.first) {
+                Cells::Full(strips) => self.full.push((*table, strips)),
+                Cells::Coarse(strips) => {
+                    let peak = sketch.peaks(piece.first).iter().fold(0, |most, &peak| peak.max(most));
+                    let most = table[usize::from(peak % 16)];
+                    let (table, mut tables) = (table.map(|bound| bound.min(most)), COARSE_CLASSES);
+                    for own in &mut tables {
+                        *own = kernels.look_up(&table, own);
+                    }
+                    self.coarse.push((tables, strips));
                 }
             }
         }
     }
 
-    /// Pushes the strips that are alive with the swept ones of `sketches` added.
-    /// Returns how many quads would have one with no filter.
+    /// Visits the rows that pass and reach their needs, counted from the piece's first, with their sums. It clears the
+    /// `scattered` sums of the wanted quads. Returns about how many rows it would visit with no filter.
     #[inline(always)]
-    pub fn run(
-        &mut self,
+    pub fn run<K: Kernels>(
+        &self,
         kernels: K,
-        sketches: &[(Sketch<'a>, f32)],
-        zone: &Zone,
         task: &Task<'_>,
-        alive: &mut Room<'_>,
+        scattered: &mut [[Strip; 2]; STRETCH],
+        mut visit: impl FnMut(u32, u8),
     ) -> usize {
-        match self.route.is_on() {
-            true => self.run_with::<true, false>(kernels, sketches, zone, task, alive),
-            false if self.next_zone.is_empty() => {
-                self.run_with::<false, true>(kernels, sketches, zone, task, alive)
-            }
-            false => self.run_with::<false, false>(kernels, sketches, zone, task, alive),
-        }
-    }
-
-    /// Moves past a zone that needs no sweep.
-    #[inline(always)]
-    pub fn pass_over(&mut self, swept: &[(Sketch<'a>, f32)], zone: &Zone) {
-        if self.route.is_on() {
-            ones(quads_of(zone.strips)).for_each(|_| self.route.step(swept, None));
-        }
-    }
-
-    /// Later quads are asked for along the route if it is `ROUTED`, by each sketch if it `STREAMS`, and else as [`Lines`].
-    #[inline(always)]
-    fn run_with<const ROUTED: bool, const STREAMS: bool>(
-        &mut self,
-        kernels: K,
-        sketches: &[(Sketch<'a>, f32)],
-        zone: &Zone,
-        task: &Task<'_>,
-        alive: &mut Room<'_>,
-    ) -> usize {
-        let (swept, others) = sketches.split_at(self.packed.len() + self.full.len());
-        let probed = others.first().map(|(sketch, _)| sketch);
-        let (Task { wanted, scattered, needs, passing }, packed, full) =
-            (*task, &self.packed[..], &self.full[..]);
-        // The quads that are passed over must still start loading later ones.
-        for quad in ones(quads_of(zone.strips) & !quads_of(wanted)).map(|first| first as usize / QUAD) {
-            if ROUTED {
-                self.route.step(swept, probed);
-            } else if STREAMS {
-                packed.iter().for_each(|(_, stretch)| stretch.quad(quad).prefetch_ahead());
-                full.iter().for_each(|(_, quads)| prefetch_ahead(&quads[quad]));
-            }
-        }
+        let (coarse, full) = (&self.coarse[..], &self.full[..]);
         let mut reaching = 0;
-        let is_listed = !ROUTED && !STREAMS;
-        let mut prefetches = self.next_zone.prefetches();
-        for quad in ones(quads_of(wanted)).map(|first| first as usize / QUAD % STRETCH) {
-            if ROUTED {
-                self.route.step(swept, probed);
-            }
-            if !K::HOLDS_A_QUAD {
-                let mut prefetch = || _ = is_listed && prefetches.next().is_some();
-                let quad = Quad { place: quad, packed, full, task };
-                reaching += usize::from(
-                    quad.sweep_strip::<0, STREAMS>(kernels, alive, &mut prefetch)
-                        | quad.sweep_strip::<1, STREAMS>(kernels, alive, &mut prefetch)
-                        | quad.sweep_strip::<2, STREAMS>(kernels, alive, &mut prefetch)
-                        | quad.sweep_strip::<3, STREAMS>(kernels, alive, &mut prefetch),
-                );
+        for (quad, &later) in
+            ones(task.piece.quads.into()).map(|quad| quad as usize % STRETCH).zip(task.later)
+        {
+            let later = 2 * (later as usize).wrapping_sub(task.piece.first);
+            if task.wanted >> quad & 1 == 0 {
+                coarse.iter().for_each(|(_, strips)| (0..2).for_each(|line| prefetch(strips, later + line)));
+                full.iter().for_each(|(_, strips)| {
+                    (0..4).for_each(|line| prefetch(strips.as_flattened(), 2 * later + line))
+                });
                 continue;
             }
-            let mut sums = scattered[quad];
-            for (table, stretch) in packed {
-                if is_listed {
-                    prefetches.next();
-                }
-                kernels.add_quad::<STREAMS>(&mut sums, stretch.quad(quad), table);
-            }
-            for (table, quads) in full {
-                if STREAMS {
-                    prefetch_ahead(&quads[quad]);
-                } else if is_listed {
-                    prefetches.next();
-                }
-                for (sums, cells) in sums.iter_mut().zip(&quads[quad]) {
-                    kernels.add(sums, cells, table);
+            for (half, sums) in scattered[quad].iter_mut().enumerate() {
+                let part = Part { coarse, full, task, strip: 2 * quad + half, later: later + half, kernels };
+                reaching += part.sweep::<0>(sums, &mut visit);
+                if size_of::<K::Bytes>() < size_of::<Line>() {
+                    reaching += part.sweep::<32>(sums, &mut visit);
                 }
             }
-            if kernels.quad_reaches(&sums, needs[quad]) {
-                reaching += 1;
-                for (at, sums) in sums.iter().enumerate() {
-                    let strip = QUAD * quad + at;
-                    alive.push_if(
-                        kernels.any_reaches(sums, needs[quad], passing.map(|all| &all[strip]))
-                            & (wanted >> strip & 1 == 1),
-                        strip,
-                        sums,
-                    );
-                }
-            }
-        }
-        if is_listed {
-            prefetches.for_each(drop);
         }
         reaching
     }
 }
 
-/// One quad of a zone, for kernels that sweep it strip by strip.
-struct Quad<'a, K: Kernels> {
-    place: usize,
-    packed: &'a [(K::Adder, Stretch<'a>)],
-    full: &'a [(K::Adder, &'a [[Cells; QUAD]])],
-    task: &'a Task<'a>,
+/// As much of a strip as eight registers hold.
+struct Part<'p, K> {
+    coarse: &'p [([Table; 4], &'p [Line])],
+    full: &'p [(Table, &'p [[Line; 2]])],
+    task: &'p Task<'p>,
+    /// Both are counted from the piece's first.
+    strip: usize,
+    later: usize,
+    kernels: K,
 }
 
-impl<K: Kernels> Quad<'_, K> {
-    /// Pushes the strip `AT` this place if it is alive, and returns whether it would be with no filter.
-    /// Each strip calls `prefetch` for a quarter of the sketches, since a burst of calls would stall.
+impl<K: Kernels> Part<'_, K> {
+    /// Takes the lanes from `FIRST` on.
     #[inline(always)]
-    fn sweep_strip<const AT: usize, const STREAMS: bool>(
-        &self,
-        kernels: K,
-        alive: &mut Room<'_>,
-        prefetch: &mut impl FnMut(),
-    ) -> bool {
-        let Task { wanted, scattered, needs, passing } = *self.task;
-        let mut sums = scattered[self.place][AT];
-        for (sketch, (table, stretch)) in self.packed.iter().enumerate() {
-            if sketch % QUAD == AT {
-                prefetch();
+    fn sweep<const FIRST: usize>(&self, scattered: &mut Strip, visit: &mut impl FnMut(u32, u8)) -> usize {
+        let &Self { coarse, full, task, strip, later, kernels } = self;
+        let width = size_of::<K::Bytes>();
+        let part = |line: &Line| K::Bytes::read_from_prefix(&line[FIRST..]).expect("it fits").0;
+        let mut sums = scattered.each_ref().map(part);
+        scattered.iter_mut().for_each(|line| line[FIRST..][..width].fill(0));
+        for (tables, strips) in coarse {
+            if FIRST == 0 {
+                prefetch(strips, later);
             }
-            if STREAMS && AT == 0 {
-                stretch.quad(self.place).prefetch_ahead();
-            }
-            kernels.add_strip(&mut sums, stretch.quad(self.place).strip(AT), table);
+            kernels.add_coarse(&mut sums, part(&strips[strip]), tables);
         }
-        for (sketch, (table, quads)) in self.full.iter().enumerate() {
-            if sketch % QUAD == AT {
-                prefetch();
-            }
-            if STREAMS && AT == 0 {
-                prefetch_ahead(&quads[self.place]);
-            }
-            kernels.add(&mut sums, &quads[self.place][AT], table);
+        for (table, strips) in full {
+            // Each part asks for as many bytes as it reads.
+            (FIRST / 32..(FIRST + width) / 32)
+                .for_each(|line| prefetch(strips.as_flattened(), 2 * later + line));
+            kernels.add_full(&mut sums, strips[strip].each_ref().map(part), table);
         }
-        let strip = QUAD * self.place + AT;
-        let reaches = kernels.any_reaches(&sums, needs[self.place], None);
-        let passes = kernels.any_reaches(&sums, needs[self.place], passing.map(|all| &all[strip]));
-        alive.push_if(passes & (wanted >> strip & 1 == 1), strip, &sums);
-        reaches
+        let need = task.needs[strip / 2 % STRETCH];
+        let lanes = kernels.at_least(kernels.most(&sums), need);
+        if lanes == 0 {
+            return 0;
+        }
+        let (mut words, kept) = ([0; 8], sums);
+        for (word, sums) in words.iter_mut().zip(sums) {
+            *word = kernels.at_least(sums, need);
+        }
+        if let Some(passing) = task.passing {
+            for (word, passing) in words.iter_mut().zip(passing.as_flattened()[strip % (2 * STRETCH)]) {
+                *word &= passing as u64 >> FIRST;
+            }
+        }
+        // Going straight to the words that have any spares branches that could not be foreseen.
+        for word in ones(words.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0))) {
+            for lane in ones(words[word as usize % 8]) {
+                let sum = kept[word as usize % 8].as_bytes()[lane as usize % width];
+                visit(STRIP_ROWS * strip as u32 + 64 * word + FIRST as u32 + lane, sum);
+            }
+        }
+        lanes.count_ones() as usize
     }
-}
-
-#[inline(always)]
-fn prefetch_ahead(quad: &[Cells; QUAD]) {
-    quad.iter().for_each(|cells| tidemark_segment::prefetch(cells.as_ptr().wrapping_add(2 * BYTES_AHEAD)));
 }

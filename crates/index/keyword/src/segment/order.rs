@@ -9,7 +9,7 @@
 
 use tidemark_segment::Origin;
 
-use super::lengths::{LIMITS, zone_shift};
+use super::lengths::{LIMITS, step_rows};
 use crate::{bm25::Damping, postings::QUAD_ROWS};
 
 /// A smaller segment has too few quads in a band for a filter to pass over any.
@@ -17,6 +17,8 @@ pub(super) const LEAST_TILED_ROWS: usize = 1 << 16;
 /// A band's longest rows have about this many times the damping of its shortest. Wider bands have finer tiles and looser
 /// bounds: see `journal/keyword-tiles.md`.
 const BAND_DAMPING: f32 = 1.15;
+/// The longest rows differ most, and a pasted paragraph's best are among them. So their bands may be this small.
+const LEAST_BAND_ROWS: usize = 2 * QUAD_ROWS as usize;
 /// A band of `n` quads has about `sqrt(n)` times this many slabs.
 const SLABS: f32 = 0.7;
 
@@ -26,12 +28,13 @@ pub type SortKeys = Vec<Vec<[u32; 2]>>;
 /// Takes rows in the order of their `lengths`.
 pub(super) fn tile(origins: &mut [Origin], lengths: &[u32], keys: &SortKeys) {
     let damping = Damping::new(lengths.len() as u64, lengths.iter().copied().map(u64::from).sum());
-    let zone_rows = 1 << zone_shift(lengths.len());
+    let usual_step = step_rows(lengths.len());
     let mut start = 0;
     while let Some(&shortest) = lengths.get(start) {
         let alike = lengths.partition_point(|&own| damping.of(own) <= BAND_DAMPING * damping.of(shortest));
         let limit = LIMITS.into_iter().find(|&limit| limit >= shortest).unwrap_or(u32::MAX);
-        let end = ((alike + zone_rows / 2) / zone_rows).max(start / zone_rows + 1) * zone_rows;
+        let step = if alike - start < usual_step { usual_step.min(LEAST_BAND_ROWS) } else { usual_step };
+        let end = ((alike + step / 2) / step).max(start / step + 1) * step;
         let end = end.min(lengths.partition_point(|&own| own <= limit));
         tile_band(&mut origins[start..end], start, keys);
         start = end;
