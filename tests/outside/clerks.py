@@ -3,21 +3,31 @@
 import itertools
 import random
 import time
+from collections.abc import Callable
 
 from corpus import INDEXES, LAST_DRAFT, MISFILED, PREFIX, Change, Json, docket
 from run import Run, numbers
 
+CLERKS = 7
 HOLD_SECONDS = 3600
 REVISITED = 20
 FINDINGS = ("public", "whole", "sealed")
+# A story and its finding.
+Plot = tuple[Callable[["Story", str], None], str]
 
 
-def amend(run: Run) -> None:
-    """Goes through every story with every finding, at least once, even if the load ends sooner."""
-    plots = list(
-        itertools.product((Story.withhold_past, Story.withhold_arrival, Story.withhold_present), FINDINGS)
-    )
+def rota() -> list[list[Plot]]:
+    """Every story with every finding, twice. Each clerk has few, since a slow cluster draws them out."""
+    stories = (Story.withhold_past, Story.withhold_arrival, Story.withhold_present)
+    plots: list[Plot] = [(story, finding) for story in stories for finding in FINDINGS * 2]
+    # Only this one is sure to meet a refusal, which the run must judge.
+    plots += [(Story.withhold_arrival, "public")] * 3
     random.shuffle(plots)
+    return [plots[first::CLERKS] for first in range(CLERKS)]
+
+
+def amend(run: Run, plots: list[Plot]) -> None:
+    """Goes through its plots at least once, even if the load ends sooner."""
     for turn, (plot, finding) in enumerate(itertools.cycle(plots)):
         if run.stop.wait(random.uniform(0, 0.5)) and (turn >= len(plots) or time.monotonic() > run.give_up):
             return

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from clerks import amend
+from clerks import amend, rota
 from corpus import INDEXES, PREFIX, Json, Pool
 from eraser import Eraser
 from followers import SAVED, Follower
@@ -21,7 +21,6 @@ from writers import BATCH_CHANGES, WRITERS_PER_INDEX, Writer, canary, make_rules
 BUSY_CHANGES_A_SECOND = 15
 HOLD_SECONDS, HOLD_EVERY_SECONDS = 3600, 20
 LAST_RECEIPTS = 200
-CLERKS = 2
 STALENESS_LIMITS_MS = (150, 500, 1000, 5000)
 
 
@@ -231,7 +230,7 @@ def main() -> None:
         partial(change, run, run.source.change_busy, BUSY_CHANGES_A_SECOND),
         partial(change, run, run.source.change_bulk, options.changes),
         partial(make_rules, run),
-        *(partial(amend, run) for _ in range(CLERKS) if options.clerks),
+        *(partial(amend, run, plots) for plots in rota() if options.clerks),
         *(Follower(run, search, pause).work for search, pause in SAVED if options.followers),
         *(partial(canary, run, url) for url in run.client.urls if options.canaries),
         *(writer.follow for writer in writers),
