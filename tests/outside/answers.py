@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
+import walled
 from corpus import (
     BUSY_EVERY,
     DENSE_DIMS,
@@ -43,6 +44,8 @@ class View:
         yield "intersection.held", hit["revisions"] == revisions, (hit, revisions)
         yield "intersection.not_deleted", min(hit["revisions"].values()) > self.deleted[doc], hit
         yield from self.seals.shown(doc, hit)
+        if walled.is_walled(self.record):
+            yield "walls.shown", not walled.hides(self.record, hit), hit
         draft = int(self.states["keyword"].versions[doc]) % DRAFTS
         if draft:
             yield "stamps.hit", version_of(hit) % DRAFTS == draft, (hit, draft)
@@ -114,6 +117,8 @@ class View:
     def filtered(self, places: Json) -> Flags:
         pool, tests, docs = self.pool, self.request.get("filter", {}), np.arange(len(places))
         passing = np.ones(len(places), bool)
+        if walled.is_walled(self.record):
+            passing &= walled.passing(pool, self.record["key"], places)
         if "court" in tests:
             passing &= np.isin(pool.courts, [int(court[1:]) for court in tests["court"]])[places]
         if "year" in tests:
@@ -147,7 +152,8 @@ class View:
             ranking = np.sort(np.concatenate([scores[passed_over], listed]))[::-1]
             recall = float(np.mean(np.array(listed) >= ranking[len(listed) - 1]))
             is_narrowed = sure.sum() < 0.5 * np.count_nonzero(self.lowest)
-            yield "recall.filtered" if is_narrowed else "recall.plain", True, recall
+            kind = "walled" if walled.is_walled(self.record) else "filtered" if is_narrowed else "plain"
+            yield f"recall.{kind}", True, recall
 
     def left_out(self, scores: Scores) -> Iterator[Verdict]:
         """Counts the sure keyword candidates that one index alone holds back."""

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import walled
 from clerks import amend, rota
 from corpus import INDEXES, PREFIX, Json, Pool
 from eraser import Eraser
@@ -199,6 +200,13 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--analyst-key-files", type=Path, nargs=2, default=[], help="search keys, in files named as they are"
     )
+    parser.add_argument(
+        "--walled-key-files",
+        type=Path,
+        nargs=2,
+        default=[],
+        help="the same, with walled.py's names and filters",
+    )
     parser.add_argument("--ca", help="the PEM certificate to trust")
     parser.add_argument("--seconds", type=float, default=60, help="SIGINT or SIGTERM ends the load early")
     parser.add_argument("--patience", type=float, default=180, help="seconds allowed for the last reads")
@@ -218,11 +226,18 @@ def arguments() -> argparse.Namespace:
 def main() -> None:
     options = arguments()
     shape = {"seed": random.randrange(2**32), "size": 3 * options.documents + 2000}
-    keys = {path.name: path for path in options.analyst_key_files} | {None: options.key_file}
+    keys = {path.name: path for path in options.analyst_key_files + options.walled_key_files} | {
+        None: options.key_file
+    }
     secrets = {key: path.read_text().strip() for key, path in keys.items() if path}
     header = {"pool": shape, "wrong_clocks": options.wrong_clocks}
-    header |= {"clerks": options.clerks, "followers": options.followers}
-    run = Run(Client(options.url.split(","), secrets, options.ca, options.history, header), Pool(**shape))
+    header |= {
+        "clerks": options.clerks,
+        "followers": options.followers,
+        "walls": bool(options.walled_key_files),
+    }
+    client = Client(options.url.split(","), secrets, options.ca, options.history, header)
+    run = Run(client, Pool(**shape), [path.name for path in options.analyst_key_files])
     writers = [Writer(run, index, number) for number in range(WRITERS_PER_INDEX) for index in INDEXES]
     load(run, writers, options.documents)
     analysts = Analysts(run, options.think)
@@ -233,6 +248,7 @@ def main() -> None:
         *(partial(amend, run, plots) for plots in rota() if options.clerks),
         *(Follower(run, search, pause).work for search, pause in SAVED if options.followers),
         *(partial(canary, run, url) for url in run.client.urls if options.canaries),
+        *(partial(walled.work, run, path.name, 2 * options.think) for path in options.walled_key_files),
         *(writer.follow for writer in writers),
         partial(analysts.cite, options.held),
         *(analysts.list_missing, *[analysts.work] * options.analysts),

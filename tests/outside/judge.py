@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 import reads
 import repeats
+import walled
 import withheld
 from answers import View
 from corpus import INDEXES, Flags, Json, Pool
@@ -50,6 +51,7 @@ NEEDED_OF_LOADS = {
         *("withheld.needs_revision", "withheld.released", "withheld.cited_match"),
     ),
     "followers": ("since.complete",),
+    "walls": ("walls.shown", "walls.read", "walls.receipt"),
 }
 NEEDED_OF_SCANS = tuple(
     name for kind in PATTERNS for name in (f"erased.{kind}_was_there", f"erased.no_{kind}")
@@ -197,6 +199,7 @@ class Judge:
         kind = record["kind"]
         if kind == "read":
             yield from reads.read(record, states[record["index"]], seals)
+            yield from walled.read(self.texts.pool, self.model, record) if walled.is_walled(record) else ()
             return
         view = View(self.texts, record, states, seals)
         if kind in ("search", "link"):
@@ -242,6 +245,8 @@ class Judge:
         status, request = record["status"], record["request"]
         error = record["answer"]["error"] if isinstance(record["answer"], dict) else {}
         if status == 404 and record["kind"] == "get":
+            if walled.is_walled(record):
+                return
             doc, session = record["doc"], numbers(request["session"])
             states = {index: self.model.saved[index].through(session[index]) for index in INDEXES}
             seals = Seals(self.withholdings, record)

@@ -19,6 +19,7 @@ from pathlib import Path
 from corpus import Json
 from history import EVENTS
 from network import Network
+from walled import WALLS
 
 REPLICAS = 3
 ZONES = "abc"
@@ -171,6 +172,9 @@ class Cluster:
             (self.folder / name).write_bytes(
                 run(self.binary, f"key api keys.json --name {name} --role {role}")
             )
+        for name, wall in WALLS.items():
+            options = f"--name {name} --role search --filter {json.dumps(wall, separators=(',', ':'))}"
+            (self.folder / name).write_bytes(run(self.binary, f"key api keys.json {options}"))
         names = f"-subj /CN=outside -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{host}"
         run("openssl", f"req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem {names}")
 
@@ -179,6 +183,7 @@ class Cluster:
             f"--url={','.join(self.urls)}",
             f"--key-file={self.folder}/admin",
             *("--analyst-key-files", f"{self.folder}/ann", f"{self.folder}/bob"),
+            *("--walled-key-files", *(f"{self.folder}/{name}" for name in WALLS)),
             f"--ca={self.folder}/cert.pem",
         ]
 

@@ -282,6 +282,9 @@ LIES: dict[str, Lie] = {
     "upgrade.since": in_last_page(list.pop),
     "erased.only_sealed": in_rows(2, 10**6),
     "erased.finishes": in_answer("erasure", phase="cleaning"),
+    "walls.shown": lambda record: record.update(key="wes") if record["kind"] == "search" else None,
+    "walls.read": lambda record: record["key"] == "wal" and record.update(key="wes"),
+    "walls.receipt": keep_cited_hits,
     "errors.code": refused("repeats", 500, "internal"),
     "run.made_checks": refused("cites", 503, "unavailable"),
 }

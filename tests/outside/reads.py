@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+import walled
 from corpus import DRAFTS, Change, Json, name, number
 from model import Model, State, Verdict, is_beaten
 from seals import Seals
@@ -16,6 +17,7 @@ def read(record: Json, state: State, seals: Seals) -> Iterator[Verdict]:
         held = int(state.held[doc])
         if record.get("key"):
             allowed = {0} if held <= seals.must[doc] else {0, held} if held <= seals.may[doc] else {held}
+            allowed |= {0} if walled.is_walled(record) else set()
             yield "sealed.looks_unknown", revision in allowed and not deleted, (doc, revision, deleted)
         else:
             stored = held, state.deletes[doc]

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+import walled
 from corpus import Json, number, version_of
 from model import Verdict
 from seals import Seals
@@ -43,14 +44,18 @@ def receipt(cited: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
     answer, ranked = record["answer"], list(enumerate(cited["answer"]["hits"], 1))
     kept = [hit for rank, hit in ranked if rank not in answer["withheld"]]
     yield "citable.hits", answer["hits"] == kept, cited["n"]
-    passed = (answer["request"], answer["stages"]) == (cited["request"], cited["answer"]["stages"])
+    hidden = {"left_out": None} if walled.is_walled(record) else {}
+    stages = {index: stage | hidden for index, stage in cited["answer"]["stages"].items()}
+    passed = (answer["request"], answer["stages"]) == (cited["request"], stages)
     yield "citable.request", passed, cited["n"]
     least = seals.model.saved["keyword"].through(seals.keyword_commits()[0]).versions
     most = seals.model.received["keyword"].through(record["end"]).versions
     for rank, hit in ranked:
         doc, version, is_withheld = number(hit["id"]), version_of(hit), rank in answer["withheld"]
         rules = [it.made for it in seals.rules_over(doc, hit) if cited["start"] < it.made.acknowledged]
-        if is_withheld:
+        if walled.hides(record, hit):
+            yield "walls.receipt", is_withheld, (rank, cited["n"])
+        elif is_withheld:
             may_match = version < most[doc] and any(it.sent < record["end"] for it in rules)
             yield "citable.withheld", maybe_sealed(hit, seals) or may_match, (rank, cited["n"])
         if version < least[doc] and any(

@@ -58,9 +58,9 @@ def pinned(old: Json) -> Json:
 
 
 class Run:
-    def __init__(self, client: Client, pool: Pool) -> None:
+    def __init__(self, client: Client, pool: Pool, analyst_keys: list[str]) -> None:
         self.client, self.pool, self.source = client, pool, Source()
-        self.analyst_keys = [key for key in client.keys if key]
+        self.analyst_keys = analyst_keys
         self.stop, self.give_up = threading.Event(), math.inf
         self.lock, self.serial = threading.Lock(), itertools.count()
         self.saved = "0.0.0"
@@ -165,13 +165,15 @@ class Run:
     def repeat(self, old: Json, extra: Json = None, **notes: Json) -> Json:
         return self.search(pinned(old) | (extra or {}), repeats=old["n"], **notes)
 
-    def reopen(self, old: Json) -> Json:
+    def reopen(self, old: Json, **notes: Json) -> Json:
         body = {"receipt": old["answer"]["receipt"]}
-        return self.client.call("receipt", "POST", "/v1/receipts/open", body, request={}, cites=old["n"])
+        return self.client.call(
+            "receipt", "POST", "/v1/receipts/open", body, request={}, cites=old["n"], **notes
+        )
 
-    def get(self, doc: int, session: str) -> Json:
+    def get(self, doc: int, session: str, **notes: Json) -> Json:
         path = f"/v1/documents/{name(doc)}?session={session}"
-        return self.client.call("get", "GET", path, request={"session": session}, doc=doc)
+        return self.client.call("get", "GET", path, request={"session": session}, doc=doc, **notes)
 
     def read(self, index: str, docs: Iterable[int], options: Json, **notes: Json) -> Json:
         docs = list(docs)

@@ -362,6 +362,8 @@ pub enum Owner {
     Backup,
     /// An API key, by its name.
     Key(String),
+    /// A signed token, by its subject.
+    Token(String),
 }
 
 /// Asks a voter for the records after a commit, waiting for one if there is none yet.

@@ -19,9 +19,10 @@ function toJson({ filter, ...rest }) {
 }
 
 /** Throws an error with a `message`, and with the API's `code` if the gateway gave one. */
-export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
+export async function call(path, body, patienceMs = SEARCH_MS + 10_000, { asksForKey = true } = {}) {
+  const ask = asksForKey ? askForKey : (reason) => new Error(reason);
   const key = sessionStorage.getItem("key");
-  if (key && !/^[!-~]+$/.test(key)) throw askForKey("That is not an API key. Paste it again.");
+  if (key && !/^[!-~]+$/.test(key)) throw ask("That is not an API key or a token. Paste it again.");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: key ? { Authorization: `Bearer ${key}` } : {},
@@ -35,7 +36,8 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
     throw unanswered(`The search service could not be reached (HTTP ${response.status}). Try again.`);
   }
   if (response.status === 401) {
-    throw askForKey(key ? "That API key is mistyped or has been revoked. Paste it again." : "Paste your API key above to go on.");
+    byId("person").hidden = true;
+    throw ask(whyRefused(key, answer.error));
   }
   if (answer.error?.unknown_session) sessionStorage.removeItem("session");
   if (!response.ok) throw Object.assign(new Error(), answer.error);
@@ -56,6 +58,13 @@ export function callAtOnce(path, body) {
   request.send(JSON.stringify(body));
   if (request.status !== 200) throw new Error(`HTTP ${request.status}`);
   return JSON.parse(request.responseText, withAllDigits);
+}
+
+function whyRefused(key, { message }) {
+  if (!key) return "Paste your API key or token above to go on.";
+  if (message.includes(" expired at ")) return "Your sign-in has expired. Paste a new key or token.";
+  if (message.includes("token")) return `That token was not accepted (${message}). Paste a new one.`;
+  return "That API key is mistyped or has been revoked. Paste it again.";
 }
 
 const unanswered = (message) => Object.assign(new Error(message), { isUnanswered: true });

@@ -7,6 +7,7 @@ import { followHistory } from "./dialog.js";
 import { byId, notice } from "./dom.js";
 import { Listing } from "./listing.js";
 import { showNews } from "./news.js";
+import { showPerson, takeKeys } from "./person.js";
 import { keepPlace, keptPlace } from "./place.js";
 import { DAMAGED, showReceipt } from "./receipt.js";
 import { asksForSomething, fillForm, showSearch } from "./search.js";
@@ -100,13 +101,12 @@ byId("query").addEventListener("submit", (event) => {
   route();
 });
 
-byId("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  sessionStorage.setItem("key", event.target.elements.key.value.trim());
-  event.target.reset();
-  event.target.hidden = true;
+takeKeys(() => {
+  // They were found behind the last key's wall.
+  listings.clear();
   route();
 });
+showPerson();
 
 byId("search-tab").addEventListener("click", (event) => {
   // With one of these keys, the click opens another tab or window.

@@ -5,6 +5,7 @@
 //! caller's key comes from the span that the HTTP layer opens.
 
 mod keeper;
+mod reads;
 mod witness;
 
 use std::fmt::{Arguments, Write};
@@ -15,6 +16,8 @@ use tidemark_seals::Fact;
 
 use self::keeper::Announcement;
 pub use self::keeper::{EventNumber, KEEPING_TIME, Keeper, STOP, keep_with, stop};
+pub(crate) use self::reads::read_keeper;
+pub use self::reads::{READ, READ_KEEPING_TIME, ReadEvents, ReadKeeper, keep_reads_with};
 pub use self::witness::{HEAR_OF, witness};
 use crate::{error::unavailable, ingest::Unsaved};
 
@@ -149,6 +152,12 @@ impl Drop for Audit {
 /// Records a read that only an admin may make.
 pub fn admin_read(path: &str) {
     tracing::info!(target: "audit", subject = %on_one_line(path), outcome = %"allowed", "read as admin");
+}
+
+/// Records a call that was refused for its key or token. `skipped` others were not recorded since the last.
+pub(crate) fn refusal(call: &str, error: &ApiError, skipped: u64) {
+    let outcome = on_one_line(&format!("{}, as {}", error.code, error.message));
+    tracing::info!(target: "audit", subject = %on_one_line(call), %outcome, skipped, "refuse a caller");
 }
 
 /// Escapes what could end a line or change how it is shown. It does so as JSON does, so ids and filters keep their meaning.

@@ -2,6 +2,8 @@
 //!
 //! A key is 256 random bits. The file holds only its hash, so reading the file grants nothing.
 
+mod filter;
+
 use std::{
     collections::BTreeMap,
     fmt, fs,
@@ -14,9 +16,14 @@ use std::{
 };
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tempfile::NamedTempFile;
-use tidemark_core::Index;
+use tidemark_core::{Index, Timestamp};
+
+pub use self::filter::KeyFilter;
+pub(crate) use self::filter::not_null;
 
 const VERSION: u32 = 1;
 
@@ -83,6 +90,8 @@ pub enum KeyFileError {
     UnknownName(String),
     #[error("a key needs a name and at least one role")]
     Incomplete,
+    #[error("the key {0:?} has a filter, so its only role must be search")]
+    FilterOfWriter(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,8 +103,16 @@ pub struct Key {
     /// Its weight under overload. The usual one is left out of the file, which earlier programs can then still read.
     #[serde(default = "usual_share", skip_serializing_if = "is_usual_share")]
     pub share: NonZeroU16,
+    /// Programs that know no filters refuse a file that has one.
+    #[serde(default, deserialize_with = "not_null", skip_serializing_if = "Option::is_none")]
+    filter: Option<KeyFilter>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires: Option<Timestamp>,
     /// BLAKE3 of the secret, in hex.
     hash: String,
+    /// It stands for a signed token, and is another caller than any key of its name.
+    #[serde(skip)]
+    is_token: bool,
 }
 
 fn usual_share() -> NonZeroU16 {
@@ -109,7 +126,64 @@ fn is_usual_share(share: &NonZeroU16) -> bool {
 impl Key {
     /// A key with the usual share, and as yet no secret.
     pub fn new(name: &str, roles: &[Role]) -> Self {
-        Self { name: name.into(), roles: roles.into(), share: usual_share(), hash: String::new() }
+        Self {
+            name: name.into(),
+            roles: roles.into(),
+            share: usual_share(),
+            filter: None,
+            expires: None,
+            hash: String::new(),
+            is_token: false,
+        }
+    }
+
+    pub(crate) fn of_token(subject: String, expires: Timestamp, filter: Option<KeyFilter>) -> Self {
+        Self {
+            name: subject,
+            filter,
+            expires: Some(expires),
+            is_token: true,
+            ..Self::new("", &[Role::Search])
+        }
+    }
+
+    pub fn with_filter(self, filter: Option<KeyFilter>) -> Self {
+        Self { filter, ..self }
+    }
+
+    pub fn with_expiry(self, expires: Option<Timestamp>) -> Self {
+        Self { expires, ..self }
+    }
+
+    pub(crate) fn filter(&self) -> Option<&KeyFilter> {
+        self.filter.as_ref()
+    }
+
+    pub(crate) fn is_token(&self) -> bool {
+        self.is_token
+    }
+
+    /// `key` or `token`, and its name. People may choose their own subjects, so none can pass for more of a line.
+    pub(crate) fn in_logs(&self) -> (&'static str, String) {
+        const ESCAPED: &AsciiSet =
+            &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'@').remove(b'|').remove(b'+');
+        match self.is_token {
+            true => ("token", utf8_percent_encode(&self.name, ESCAPED).to_string()),
+            false => ("key", self.name.clone()),
+        }
+    }
+
+    /// Tokens are too many to have a label each.
+    pub(crate) fn in_metrics(&self) -> &str {
+        if self.is_token { "(tokens)" } else { &self.name }
+    }
+
+    /// A writer learns of filings by writing, so no wall could hold one.
+    fn check(&self) -> Result<(), KeyFileError> {
+        match self.filter.is_none() || self.may_only_search() {
+            true => Ok(()),
+            false => Err(KeyFileError::FilterOfWriter(self.name.clone())),
+        }
     }
 
     pub fn with_share(self, share: NonZeroU16) -> Self {
@@ -145,12 +219,13 @@ impl Keys {
         let text =
             fs::read_to_string(path).map_err(|source| KeyFileError::Io { path: path.into(), source })?;
         let malformed = |source| KeyFileError::Malformed { path: path.into(), source };
-        let file: KeyFile<serde_json::Value> =
+        let file: KeyFile<&RawValue> =
             serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(malformed)?;
         if file.version > VERSION {
             return Err(KeyFileError::Newer { path: path.into(), version: file.version });
         }
-        let keys: Vec<Arc<Key>> = serde_json::from_value(file.keys).map_err(malformed)?;
+        let keys: Vec<Arc<Key>> = serde_json::from_str(file.keys.get()).map_err(malformed)?;
+        keys.iter().try_for_each(|key| key.check())?;
         Ok(Self(keys.into_iter().map(|key| (key.hash.clone(), key)).collect()))
     }
 
@@ -231,6 +306,7 @@ pub fn add(path: &Path, key: Key) -> Result<String, KeyFileError> {
     if key.name.is_empty() || key.roles.is_empty() {
         return Err(KeyFileError::Incomplete);
     }
+    key.check()?;
     if !path.exists() {
         let make = || {
             Ok(Keys::default().write_beside(&std::path::absolute(path)?, None)?.persist_noclobber(path)?)
@@ -283,6 +359,32 @@ mod tests {
         revoke(&path, "fleet").unwrap();
         let keys = Keys::load(&path).unwrap();
         assert!(keys.find(&writer).is_none() && keys.find(&admin).is_some());
+    }
+
+    #[test]
+    fn a_filter_keeps_every_condition_and_digit_while_other_keys_change() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("keys.json");
+        let json = r#"{"$not": {"matter": "M-7"}, "$not": {"client": 123456789012345678901234567891}}"#;
+        let walled = |role| Key::new("ann", &[Role::Search, role]).with_filter(Some(json.parse().unwrap()));
+        assert!(matches!(add(&path, walled(Role::Admin)), Err(KeyFileError::FilterOfWriter(_))));
+        let secret = add(&path, walled(Role::Search)).unwrap();
+        create(&path, "bob", &[Role::Search]).unwrap();
+
+        let keys = Keys::load(&path).unwrap();
+        let fields = [
+            r#"{"matter": "M-7"}"#,
+            r#"{"client": 123456789012345678901234567891}"#,
+            r#"{"client": 123456789012345678901234567892}"#,
+        ];
+        let filter = keys.find(&secret).unwrap().filter().unwrap();
+        assert_eq!(fields.map(|it| filter.passes(it)), [false, false, true]);
+
+        for (roles, filter) in [("search", "null"), ("admin", "{}")] {
+            let key = format!(r#"{{"name": "a", "hash": "0", "roles": ["{roles}"], "filter": {filter}}}"#);
+            fs::write(&path, format!(r#"{{"version": 1, "keys": [{key}]}}"#)).unwrap();
+            assert!(Keys::load(&path).is_err(), "{key}");
+        }
     }
 
     #[test]

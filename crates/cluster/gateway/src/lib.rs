@@ -22,6 +22,7 @@ mod routes;
 mod seals;
 mod services;
 mod staleness;
+mod tokens;
 mod view;
 
 pub use caller::Caller;

@@ -250,8 +250,10 @@ impl Outgoing for (Index, ReadResponse) {
     }
 }
 
-impl Outgoing for MissingResponse {
-    fn renumber(&mut self, _: &Numbering) {}
+impl Outgoing for (Commits, MissingResponse) {
+    fn renumber(&mut self, numbering: &Numbering) {
+        self.0.renumber(numbering);
+    }
 }
 
 impl Outgoing for () {

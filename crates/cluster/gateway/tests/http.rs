@@ -40,7 +40,9 @@ async fn serve_until(
     stop: impl Future<Output = ()> + Send + 'static,
 ) -> SocketAddr {
     let server =
-        Server::bind(Config { address: "127.0.0.1:0".into(), keys, tls, plain_http: false }).await.unwrap();
+        Server::bind(Config { address: "127.0.0.1:0".into(), keys, tokens: None, tls, plain_http: false })
+            .await
+            .unwrap();
     let env = Testbed::new(1).env("gateway:1");
     let rpc = Rpc::new(env.clone());
     let me = Identity { address: "gateway:1".into(), role: map::Role::Gateway, zone: None, spare: false };
@@ -120,7 +122,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
                 | "open_receipt" | "field_roles" | "check" => [true, false, false, true],
                 "write" | "remove_writer" => [false, true, false, true],
                 "missing" => [true, true, false, true],
-                "status" | "metrics" | "merge_sessions" => [true; 4],
+                "status" | "metrics" | "merge_sessions" | "me" => [true; 4],
                 _ => [false, false, false, true],
             };
             let line = format!(
@@ -142,7 +144,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
             routes += 1;
         }
     }
-    assert_eq!(routes, 39);
+    assert_eq!(routes, 40);
 }
 
 #[tokio::test]
@@ -167,7 +169,9 @@ async fn beyond_loopback_it_needs_keys_and_a_certificate_or_a_flag() {
     let path = folder.path().join("keys.json");
     keys::create(&path, "analyst", &[Role::Search]).unwrap();
     let bind = async |keys, plain_http| {
-        Server::bind(Config { address: "0.0.0.0:0".into(), keys, tls: None, plain_http }).await.err()
+        Server::bind(Config { address: "0.0.0.0:0".into(), keys, tokens: None, tls: None, plain_http })
+            .await
+            .err()
     };
     assert!(matches!(bind(None, true).await, Some(ServerError::NeedsKeys(_))));
     assert!(matches!(bind(Some(path.clone()), false).await, Some(ServerError::NeedsTls(_))));

@@ -1,6 +1,6 @@
 //! Who may call.
 //!
-//! With keys, a request proves itself by one, and a browser never adds a key unasked. Without keys the
+//! With keys or tokens, a request proves itself by one, and a browser never adds one unasked. Without keys the
 //! gateway listens on loopback only, where the danger is a web page that the user happens to visit. Such a
 //! page gives itself away by `Origin` or `Sec-Fetch-Site` or, if it has pointed its own name at 127.0.0.1,
 //! by `Host`.
@@ -10,7 +10,9 @@ use std::{net::IpAddr, sync::Arc};
 use arc_swap::ArcSwap;
 use axum::http::{HeaderMap, Uri, header, uri::Authority};
 use tidemark_api::{ApiError, ErrorCode};
+use tidemark_core::Timestamp;
 
+use super::jwks::Jwks;
 use crate::keys::{Key, Keys, Role};
 
 #[derive(Clone)]
@@ -18,17 +20,13 @@ pub enum Access {
     /// Any program on this machine may do anything.
     Loopback,
     /// The keys may be replaced while the gateway runs.
-    Keys(Arc<ArcSwap<Keys>>),
+    Keys(Arc<ArcSwap<Keys>>, Option<Arc<Jwks>>),
 }
 
 impl Access {
-    pub fn keys(keys: Keys) -> Self {
-        Self::Keys(Arc::new(ArcSwap::from_pointee(keys)))
-    }
-
     /// Refuses a request that may not reach any route, even a public one.
     pub(super) fn check_source(&self, headers: &HeaderMap, uri: &Uri) -> Result<(), ApiError> {
-        if matches!(self, Self::Keys(_)) {
+        if matches!(self, Self::Keys(..)) {
             return Ok(());
         }
         let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
@@ -47,26 +45,47 @@ impl Access {
         Err(ApiError::new(ErrorCode::Forbidden, cause))
     }
 
-    /// The caller's key, if it has one of `roles`. Any key will do if none is named.
-    pub(super) fn authorize(&self, headers: &HeaderMap, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
-        let Self::Keys(keys) = self else { return Ok(Arc::new(Key::local())) };
-        let unauthenticated = |message| ApiError::new(ErrorCode::Unauthenticated, message);
-        let (_, secret) = (headers.get(header::AUTHORIZATION))
-            .and_then(|value| value.to_str().ok()?.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| unauthenticated("send an API key as `Authorization: Bearer KEY`"))?;
-        let key = keys.load().find(secret.trim()).cloned();
-        let key =
-            key.ok_or_else(|| unauthenticated("this API key is unknown or revoked; ask for a new one"))?;
-        if roles.is_empty() || key.has_any(roles) {
-            return Ok(key);
+    /// The key that the caller has, or that its token stands for.
+    pub(super) fn identify(&self, headers: &HeaderMap, now: Timestamp) -> Result<Arc<Key>, ApiError> {
+        let Self::Keys(keys, tokens) = self else { return Ok(Arc::new(Key::local())) };
+        let secret = bearer(headers).ok_or_else(|| match tokens {
+            None => unauthenticated("send an API key as `Authorization: Bearer KEY`"),
+            Some(_) => unauthenticated("send an API key or a token as `Authorization: Bearer KEY`"),
+        })?;
+        match (keys.load().find(secret), tokens) {
+            (Some(key), _) => Ok(key.clone()),
+            // No key has a dot.
+            (None, Some(tokens)) if secret.contains('.') => tokens.check(secret, now),
+            (None, _) => Err(unauthenticated("this API key is unknown or revoked; ask for a new one")),
         }
-        let needed = roles.iter().map(Role::to_string).collect::<Vec<_>>().join(" or ");
-        Err(ApiError::new(ErrorCode::Forbidden, format!("the key {:?} lacks the role {needed}", key.name)))
     }
 }
 
-fn names_loopback(host: &str) -> bool {
+fn unauthenticated(message: impl Into<String>) -> ApiError {
+    ApiError::new(ErrorCode::Unauthenticated, message)
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, secret) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| secret.trim())
+}
+
+/// Passes a key that has not expired, and has one of `roles`. Any key will do if none is named.
+pub(super) fn authorize(key: &Key, roles: &[Role], now: Timestamp) -> Result<(), ApiError> {
+    let kind = if key.is_token() { "token" } else { "key" };
+    if let Some(expires) = key.expires.filter(|&expires| expires <= now) {
+        return Err(unauthenticated(format!("this {kind} expired at {expires}; get a new one")));
+    } else if roles.is_empty() || key.has_any(roles) {
+        return Ok(());
+    }
+    let needed = roles.iter().map(Role::to_string).collect::<Vec<_>>().join(" or ");
+    Err(ApiError::new(
+        ErrorCode::Forbidden,
+        format!("the {kind} {:?} lacks the role {needed}", key.in_logs().1),
+    ))
+}
+
+pub(super) fn names_loopback(host: &str) -> bool {
     host.parse::<Authority>().is_ok_and(|authority| {
         let name = authority.host().trim_matches(['[', ']']);
         name.eq_ignore_ascii_case("localhost")

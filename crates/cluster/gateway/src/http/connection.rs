@@ -7,13 +7,17 @@
 use std::{
     future::pending,
     io,
+    net::SocketAddr,
     pin::{Pin, pin},
     sync::Arc,
     thread,
     time::Duration,
 };
 
-use axum::{Router, extract::Request};
+use axum::{
+    Router,
+    extract::{ConnectInfo, Request},
+};
 use hyper::{
     body::Incoming,
     server::conn::{http1, http2},
@@ -111,6 +115,7 @@ fn with_timeout<S: AsyncWrite>(socket: S) -> Pin<Box<TimeoutWriter<S>>> {
 }
 
 pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, stopping: CancellationToken) {
+    let Ok(peer) = socket.peer_addr() else { return };
     let _ = socket.set_nodelay(true);
     // Else the kernel takes megabytes, and no more until a third have gone, so that a slow reader seems to have stalled.
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(PIECE_BYTES as u32);
@@ -121,13 +126,13 @@ pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, st
         let Ok(Ok(Ok(stream))) = handshake.await else { return };
         drop(turn);
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        converse(Box::new(stream), is_http2, router, stopping).await;
+        converse(Box::new(stream), is_http2, peer, router, stopping).await;
     } else {
         // Without TLS, an HTTP/2 client opens with "PRI", which is no HTTP/1.1 method.
         let mut start = [0; 3];
         let peeked = stopping.run_until_cancelled(timeout(HEADER_TIMEOUT, socket.peek(&mut start))).await;
         if let Some(Ok(Ok(_))) = peeked {
-            converse(with_timeout(socket), &start == b"PRI", router, stopping).await;
+            converse(with_timeout(socket), &start == b"PRI", peer, router, stopping).await;
         }
     }
 }
@@ -136,10 +141,15 @@ pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, st
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
+    peer: SocketAddr,
     router: Router,
     stopping: CancellationToken,
 ) {
     let service = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(ConnectInfo(peer));
+        service.call(request)
+    });
     if !is_http2 {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -230,7 +240,12 @@ mod tests {
     fn connect() -> (DuplexStream, tokio::task::JoinHandle<()>) {
         let (client, server) = tokio::io::duplex(1 << 16);
         let router = Router::new().route("/slow", get(async || sleep(2 * HEADER_TIMEOUT).await));
-        (client, tokio::spawn(async { converse(server, true, router, CancellationToken::new()).await }))
+        (
+            client,
+            tokio::spawn(async {
+                converse(server, true, ([127, 0, 0, 1], 1).into(), router, CancellationToken::new()).await
+            }),
+        )
     }
 
     #[tokio::test(start_paused = true)]

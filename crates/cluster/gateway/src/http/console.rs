@@ -36,6 +36,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("main.js", "text/javascript"),
     asset!("marks.js", "text/javascript"),
     asset!("news.js", "text/javascript"),
+    asset!("person.js", "text/javascript"),
     asset!("place.js", "text/javascript"),
     asset!("quoting.js", "text/javascript"),
     asset!("receipt.js", "text/javascript"),

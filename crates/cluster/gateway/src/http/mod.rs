@@ -7,7 +7,9 @@ mod connection;
 mod console;
 mod erasure;
 mod fields;
+mod jwks;
 mod lost_batches;
+mod me;
 mod outflow;
 mod pace;
 mod routes;
@@ -19,5 +21,8 @@ mod slow_searches;
 mod unread;
 
 pub use access::Access;
+pub use jwks::Tokens;
 pub use routes::router;
 pub use server::{Config, Server, ServerError, Tls};
+
+pub use crate::tokens::Issuer;

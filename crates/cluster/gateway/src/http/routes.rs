@@ -26,7 +26,7 @@ use utoipa::{
 
 use super::{
     access::Access,
-    check, console, erasure, fields, lost_batches, seals,
+    check, console, erasure, fields, lost_batches, me, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
     sessions,
 };
@@ -60,6 +60,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .route("/v1/sessions/merge", post(sessions::merge_sessions))
         .route("/v1/holds", get(holds).post(place_hold))
         .route("/v1/holds/{id}", delete(release_hold))
+        .route("/v1/me", get(me::me))
         .route("/v1/open", post(open))
         .route("/v1/status", get(status))
         .route("/v1/usage", get(usage))
@@ -78,7 +79,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
-        sessions::merge_sessions,
+        sessions::merge_sessions, me::me,
         fields::field_roles, fields::change_field_roles,
         lost_batches::lost_batches, lost_batches::give_up_batches,
         seals::seal, seals::finish_sweeps,

@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     access::Access,
     connection::{self, Handshakes, STOP_GRACE},
+    jwks::{Jwks, Tokens},
     routes::router,
 };
 use crate::{
@@ -40,8 +41,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub struct Config {
     /// `HOST:PORT`
     pub address: String,
-    /// The file of API keys. Without one, the address must be on loopback.
+    /// The file of API keys. With neither it nor `tokens`, the address must be on loopback.
     pub keys: Option<PathBuf>,
+    pub tokens: Option<Tokens>,
     pub tls: Option<Tls>,
     /// Whether it may serve beyond loopback without TLS.
     pub plain_http: bool,
@@ -68,6 +70,8 @@ pub enum ServerError {
     NeedsTls(SocketAddr),
     #[error(transparent)]
     Keys(#[from] KeyFileError),
+    #[error("cannot use --jwks: {0}")]
+    Jwks(String),
     #[error("cannot read {}: {source}", path.display())]
     Read { path: PathBuf, source: io::Error },
     #[error("cannot serve HTTPS: {0}")]
@@ -89,10 +93,12 @@ impl Server {
         let cannot_listen = |source| ServerError::Listen { address: config.address.clone(), source };
         let addresses = tokio::net::lookup_host(&config.address).await.map_err(cannot_listen)?;
         let address = addresses.min().ok_or_else(|| cannot_listen(io::ErrorKind::AddrNotAvailable.into()))?;
-        let access = match &config.keys {
-            Some(path) => Access::keys(Keys::load(path)?),
-            None if address.ip().is_loopback() => Access::Loopback,
-            None => return Err(ServerError::NeedsKeys(address)),
+        let tokens = OptionFuture::from(config.tokens.map(Jwks::open)).await;
+        let tokens = tokens.transpose().map_err(ServerError::Jwks)?;
+        let access = match (config.keys.as_deref().map(Keys::load).transpose()?, tokens) {
+            (None, None) if address.ip().is_loopback() => Access::Loopback,
+            (None, None) => return Err(ServerError::NeedsKeys(address)),
+            (keys, tokens) => Access::Keys(Arc::new(ArcSwap::from_pointee(keys.unwrap_or_default())), tokens),
         };
         let tls = config.tls.as_ref().map(handshakes).transpose()?;
         if tls.is_none() && !address.ip().is_loopback() {
@@ -122,6 +128,7 @@ impl Server {
         tokio::select! {
             () = self.accept(&gateway, &connections, &stopping) => {}
             () = self.reload_keys(&gateway) => {}
+            () = self.follow_issuer() => {}
             () = stop => {}
         }
         drop(self);
@@ -153,8 +160,15 @@ impl Server {
         }
     }
 
+    async fn follow_issuer(&self) {
+        match &self.access {
+            Access::Keys(_, Some(tokens)) => tokens.follow().await,
+            _ => std::future::pending().await,
+        }
+    }
+
     async fn reload_keys(&self, gateway: &Gateway) {
-        let (Some(path), Access::Keys(keys)) = (&self.key_file, &self.access) else {
+        let (Some(path), Access::Keys(keys, _)) = (&self.key_file, &self.access) else {
             return std::future::pending().await;
         };
         let (path, keys) = (path.clone(), keys.clone());

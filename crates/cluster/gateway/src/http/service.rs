@@ -1,16 +1,17 @@
 //! What all handlers share: keys, bounds on bodies, and the shape of answers and refusals.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use axum::{
     Json,
     body::Body,
-    extract::{MatchedPath, Request, State},
+    extract::{ConnectInfo, MatchedPath, Request, State},
     http::{HeaderValue, Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_api::{ApiError, ErrorBody, ErrorCode, parse_request};
 use tidemark_core::{PerIndex, limits::MAX_BATCH_BYTES};
@@ -22,10 +23,10 @@ use tokio::{
 use tracing::Span;
 
 use super::{
-    access::Access,
+    access::{Access, authorize},
     body::{Budget, refuse},
     outflow,
-    slow_searches::SlowSearches,
+    slow_searches::{Allowance, SlowSearches},
     unread,
 };
 use crate::{
@@ -42,6 +43,9 @@ const MAX_BULK_READS: usize = 16;
 
 /// Two for every connection. HTTP/2 would otherwise allow a thousand.
 const MAX_REQUESTS: usize = 32_768;
+
+/// Anyone can cause a refusal, and must not fill the log's disk with them.
+const REFUSALS_LOGGED_A_SECOND: u32 = 100;
 
 /// The largest search has 256 token vectors, of perhaps 1,024 numbers each.
 const MAX_QUERY_BYTES: usize = 8 << 20;
@@ -64,6 +68,7 @@ pub struct Service {
     pub bulk_reads: Semaphore,
     requests: Semaphore,
     pub slow_searches: SlowSearches,
+    logged_refusals: Mutex<Allowance>,
 }
 
 pub fn json_text(body: Bytes) -> Response {
@@ -84,13 +89,17 @@ pub fn done(value: &impl Serialize) -> Answer {
 
 /// Names the caller in the audit log.
 pub fn caller(key: &Key) -> Span {
-    tracing::info_span!(target: "audit", "caller", key = %key.name)
+    match key.is_token() {
+        true => tracing::info_span!(target: "audit", "caller", token = %key.in_logs().1),
+        false => tracing::info_span!(target: "audit", "caller", key = %key.name),
+    }
 }
 
 impl Service {
     pub fn new(gateway: Gateway, access: Access) -> Self {
         Self {
             slow_searches: SlowSearches::new(gateway.counters().clone()),
+            logged_refusals: Mutex::new(Allowance::new(REFUSALS_LOGGED_A_SECOND)),
             gateway,
             access,
             write_bodies: PerIndex::default(),
@@ -103,12 +112,29 @@ impl Service {
     }
 
     pub fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
-        let key = self.access.authorize(request.headers(), roles)?;
-        self.gateway.counters().count_request_of(&key.name);
+        let now = self.gateway.env().now();
+        let key =
+            self.access.identify(request.headers(), now).inspect_err(|it| self.log_refusal(request, it))?;
+        authorize(&key, roles, now)
+            .inspect_err(|it| caller(&key).in_scope(|| self.log_refusal(request, it)))?;
+        self.gateway.counters().count_request_of(key.in_metrics());
         if roles == [Role::Admin] && request.method() == Method::GET {
             caller(&key).in_scope(|| audit::admin_read(request.uri().path()));
         }
         Ok(key)
+    }
+
+    pub fn takes_keys(&self) -> bool {
+        matches!(self.access, Access::Keys(..))
+    }
+
+    /// It names the route and not the path, which may have a filing's id.
+    fn log_refusal(&self, request: &Request, error: &ApiError) {
+        let Some(skipped) = self.logged_refusals.lock().take(Instant::now()) else { return };
+        let route = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str);
+        let peer = request.extensions().get::<ConnectInfo<SocketAddr>>();
+        let peer = peer.map_or("an unknown address".into(), |ConnectInfo(peer)| peer.ip().to_string());
+        audit::refusal(&format!("{} {route} from {peer}", request.method()), error, skipped);
     }
 
     /// Checks the key, and only then keeps any of the body.

@@ -20,19 +20,24 @@ pub struct SlowSearches {
     allowance: Mutex<Allowance>,
 }
 
-#[derive(Default)]
-struct Allowance {
+/// Bounds the rate of one kind of event.
+pub struct Allowance {
+    events_a_second: u32,
     /// When the present second began, and its events so far.
     second: Option<(Instant, u32)>,
     skipped: u64,
 }
 
 impl Allowance {
+    pub fn new(events_a_second: u32) -> Self {
+        Self { events_a_second, second: None, skipped: 0 }
+    }
+
     /// If there is room for an event, how many were skipped since the last.
-    fn take(&mut self, now: Instant) -> Option<u64> {
+    pub fn take(&mut self, now: Instant) -> Option<u64> {
         let second = self.second.filter(|(began, _)| now - *began < Duration::from_secs(1));
         let (began, events) = second.unwrap_or((now, 0));
-        if events == EVENTS_A_SECOND {
+        if events == self.events_a_second {
             self.skipped += 1;
             return None;
         }
@@ -56,7 +61,7 @@ pub struct Timed<'a> {
 
 impl SlowSearches {
     pub fn new(metrics: Arc<Metrics>) -> Self {
-        Self { metrics, allowance: Mutex::default() }
+        Self { metrics, allowance: Mutex::new(Allowance::new(EVENTS_A_SECOND)) }
     }
 
     pub fn time<'a>(&'a self, key: &'a Key, search: &SearchRequest) -> Timed<'a> {
@@ -84,7 +89,7 @@ impl Drop for Timed<'_> {
     fn drop(&mut self) {
         let now = Instant::now();
         let took = now - self.began;
-        self.log.metrics.note_search_of(&self.key.name, took);
+        self.log.metrics.note_search_of(self.key.in_metrics(), took);
         let Some(skipped) = (took >= SLOW).then(|| self.log.allowance.lock().take(now)).flatten() else {
             return;
         };
@@ -94,9 +99,11 @@ impl Drop for Timed<'_> {
             None => "abandoned".into(),
         };
         let Self { text_bytes, candidates, exact, filtered, snippets, .. } = *self;
+        let (is_token, name) = (self.key.is_token(), self.key.in_logs().1);
         tracing::info!(
             target: "slow_search",
-            key = %self.key.name,
+            key = (!is_token).then(|| display(&name)),
+            token = is_token.then(|| display(&name)),
             took_ms = took.as_millis() as u64,
             %outcome,
             text_bytes,
@@ -116,7 +123,7 @@ mod tests {
 
     #[test]
     fn a_flood_is_cut_to_ten_events_a_second_and_the_rest_are_counted() {
-        let (mut allowance, start) = (Allowance::default(), Instant::now());
+        let (mut allowance, start) = (Allowance::new(EVENTS_A_SECOND), Instant::now());
         let events = (0..1001).filter_map(|millis| allowance.take(start + Duration::from_millis(millis)));
         assert_eq!(Vec::from_iter(events), [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 990]);
     }

@@ -15,6 +15,7 @@ pub use fields::with_field_queries;
 pub use legal::{Legal, Reading, Tiers, named_cases};
 pub use merge::{Merged, Order, Ranked, first_depth, likely_hits};
 pub use plan::{
-    Plan, check_new_filter, check_timeout, checked_filter, parse_query, split_fields, timeout_of,
+    Plan, check_new_filter, check_timeout, checked_filter, ordered_filter, parse_query, split_fields,
+    timeout_of,
 };
 pub use wordless::ranks_nothing;

@@ -149,7 +149,7 @@ pub fn checked_filter(filter: Filter) -> Result<Filter, ApiError> {
 }
 
 /// The filter with its fields in order.
-fn ordered_filter(mut filter: Filter) -> Result<Filter, ApiError> {
+pub fn ordered_filter(mut filter: Filter) -> Result<Filter, ApiError> {
     let bytes = postcard::serialize_with_flavor(&filter, postcard::ser_flavors::Size::default());
     check_at_most("`filter`", bytes.expect("a filter is plain data"), MAX_FILTER_BYTES, "bytes")?;
     put_in_order(&mut filter);

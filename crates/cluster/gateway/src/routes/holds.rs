@@ -54,14 +54,22 @@ fn has_its_share(owner: &Owner, holds: &[(log::Hold, Option<u64>)]) -> bool {
     bytes.get(owner).is_some_and(|own| own.saturating_mul(bytes.len() as u64) >= bytes.values().sum())
 }
 
+fn owner(key: &Key) -> Owner {
+    if key.is_token() { Owner::Token(key.name.clone()) } else { Owner::Key(key.name.clone()) }
+}
+
 /// The owner whose holds a key may see and end, or `None` for everyone.
 fn scope(key: &Key) -> Option<Owner> {
-    (!key.has_any(&[Role::Admin])).then(|| Owner::Key(key.name.clone()))
+    (!key.has_any(&[Role::Admin])).then(|| owner(key))
 }
 
 pub(super) fn described((hold, bytes): (log::Hold, Option<u64>)) -> Hold {
     let log::Hold { id, label, at, expires, owner, created } = hold;
-    let owner = if let Owner::Key(name) = owner { Some(name) } else { None };
+    let owner = match owner {
+        Owner::Key(name) => Some(name),
+        Owner::Token(subject) => Some(format!("token:{subject}")),
+        Owner::Unknown | Owner::Backup => None,
+    };
     Hold { id, at, expires, label, owner, created, bytes }
 }
 
@@ -78,6 +86,9 @@ impl Gateway {
         let services = self.services()?;
         let numbering = services.views.known_numbering().await?;
         let holds = holds_with_bytes(services, scope(key)).await;
+        // The bytes would show each change to a walled filing, and its size.
+        let described =
+            |(hold, bytes): (_, Option<_>)| described((hold, bytes.filter(|_| key.filter().is_none())));
         numbering.outward(holds.map(|holds| HoldList { holds: holds.into_iter().map(described).collect() }))
     }
 
@@ -125,7 +136,7 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
         }
     };
     check_open_through(views, &seen, at).await?;
-    let owner = Owner::Key(key.name.clone());
+    let owner = owner(key);
     check_hold_budget(services, &owner).await?;
     let ttl = Duration::from_secs(request.ttl_seconds);
     let hold = log.place_hold(owner, request.label, at, ttl, Instant::now() + SUBMIT_TIMEOUT).await;

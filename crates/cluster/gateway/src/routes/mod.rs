@@ -18,6 +18,7 @@ mod rules;
 mod seal_transfer;
 mod search;
 mod sessions;
+mod shown;
 pub(crate) mod status;
 mod waivers;
 mod write;

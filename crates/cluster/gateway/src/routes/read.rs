@@ -5,7 +5,7 @@ use tidemark_api::{
     ReadRequest, ReadResponse, Session,
 };
 use tidemark_core::{
-    DocKey, Index, Timestamp,
+    Commits, DocKey, Index, Timestamp,
     limits::{MAX_ID_BYTES, MAX_READ_IDS},
 };
 use tidemark_wire::shard::{Content, Fetched, Held, Missing, Prepare};
@@ -45,15 +45,15 @@ impl Gateway {
         let kept = &mut judged;
         let response = self.reading(caller, Reading::Index, |reader| {
             views.numbered((index, request), move |(index, request)| async move {
-                let (response, judged) = read(reader, index, request).await?;
+                let (mut response, judged) = read(reader, index, request).await?;
+                if caller.is_analyst() {
+                    hide_seals(&mut response);
+                }
                 *kept = judged;
                 Ok((index, response))
             })
         });
-        let (_, mut response) = response.await?;
-        if caller.is_analyst() {
-            hide_seals(&mut response);
-        }
+        let (_, response) = response.await?;
         Ok((response, judged))
     }
 
@@ -84,7 +84,7 @@ impl Gateway {
     ) -> Result<MissingResponse, ApiError> {
         let Services { cluster, views, .. } = self.services()?;
         let page = |reader| views.numbered(query, move |query| missing(reader, *cluster, index, query));
-        self.reading(caller, Reading::Index, page).await
+        Ok(self.reading(caller, Reading::Index, page).await?.1)
     }
 }
 
@@ -103,16 +103,16 @@ async fn missing(
     cluster: u128,
     index: Index,
     query: MissingQuery,
-) -> Result<MissingResponse, ApiError> {
-    let cursors = Cursors::new(cluster, &("missing", index));
+) -> Result<(Commits, MissingResponse), ApiError> {
+    let cursors = Cursors::new(reader.caller.cursor_realm(cluster), &("missing", index));
     let after = query.cursor.map(|cursor| cursors.read::<(Timestamp, DocKey)>(&cursor)).transpose()?;
     let wanted = Wanted { session: query.session.unwrap_or_default().0, ..Wanted::within(READ_TIMEOUT) };
     let pages = reader.pinned(&wanted, |pin| async move {
         let (view, waiver) = (pin.view().await?, pin.gaps_wanted().waivers[index]);
         let call = Missing { view, index, waiver, after, limit: MISSING_PAGE as u32 + 1 };
-        Ok((pin.ask_all(&call).await?, waiver.map(|waiver| waiver.through)))
+        Ok((pin.at, pin.ask_all(&call).await?, waiver.map(|waiver| waiver.through)))
     });
-    let (pages, waived_through) = pages.await?;
+    let (at, pages, waived_through) = pages.await?;
     let mut found: Vec<_> = pages.into_iter().flatten().collect();
     found.sort_unstable_by_key(|document| (document.since, document.key));
     let has_more = found.len() > MISSING_PAGE;
@@ -123,7 +123,7 @@ async fn missing(
         since: document.since,
         waived: document.is_waived,
     });
-    Ok(MissingResponse { documents: documents.collect(), waived_through, cursor })
+    Ok((at, MissingResponse { documents: documents.collect(), waived_through, cursor }))
 }
 
 async fn read(

@@ -2,8 +2,11 @@
 //! may see what belongs here.
 
 use tidemark_api::ApiError;
+use tokio::time::Instant;
 
+use super::shown::Shown;
 use crate::{
+    audit::{self, ReadEvents},
     caller::Caller,
     error::unavailable,
     gateway::Gateway,
@@ -21,7 +24,8 @@ pub(crate) enum Reading {
 
 impl Gateway {
     /// Makes a call that passes a barrier, and returns its answer only if the cluster was open to such a read throughout.
-    pub(crate) async fn reading<'a, T, F: Future<Output = Result<T, ApiError>>>(
+    /// Under `--audit-reads`, what the answer shows is in the log by then.
+    pub(crate) async fn reading<'a, T: Shown, F: Future<Output = Result<T, ApiError>>>(
         &'a self,
         caller: &'a Caller,
         reading: Reading,
@@ -42,6 +46,13 @@ impl Gateway {
         if can_be_refused && views.era() != era {
             return Err(unavailable("the cluster has just been recovered; try again"));
         }
-        answer
+        let mut answer = answer?;
+        if let Some(keeper) = audit::read_keeper() {
+            let began = Instant::now();
+            let events = ReadEvents::new(caller.key(), &answer.head(), answer.ids());
+            Box::pin(events.keep(keeper)).await?;
+            answer.age(began.elapsed())?;
+        }
+        Ok(answer)
     }
 }

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
-use tidemark_core::{Commit, DocKey, Filter, Index};
+use tidemark_core::{Commit, Commits, DocKey, Filter, Index};
 use tidemark_wire::shard::{Doubted, List, Listed};
 use tokio::time::Instant;
 
@@ -41,6 +41,7 @@ pub struct Listing<'a> {
 }
 
 pub struct Page {
+    pub at: Commits,
     pub found: Vec<Listed>,
     /// The next page begins after this key, if there is one.
     pub last: Option<DocKey>,
@@ -52,15 +53,22 @@ pub fn described(Listed { id, revision, replaced, .. }: Listed) -> ListedDocumen
 
 impl Gateway {
     pub async fn list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, ApiError> {
-        self.reading(caller, Reading::Index, |reader| self.list_page(reader, request)).await
+        Ok(self.reading(caller, Reading::Index, |reader| self.list_page(reader, request)).await?.1)
     }
 
-    async fn list_page(&self, reader: Reader<'_>, request: ListRequest) -> Result<ListResponse, ApiError> {
+    async fn list_page(
+        &self,
+        reader: Reader<'_>,
+        request: ListRequest,
+    ) -> Result<(Commits, ListResponse), ApiError> {
         let services = self.services()?;
         let ListRequest { filter, past_revisions, in_doubt, cursor } = request;
         services.check_unless_a_rules(&filter.0).await?;
         let filter = &checked_filter(filter.0)?;
-        let cursors = Cursors::new(services.cluster, &("list", filter, past_revisions, in_doubt));
+        let cursors = Cursors::new(
+            reader.caller.cursor_realm(services.cluster),
+            &("list", filter, past_revisions, in_doubt),
+        );
         let is_first = cursor.is_none();
         let (least, after) = match cursor {
             Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
@@ -69,26 +77,23 @@ impl Gateway {
         // A seal's dry run must find a filing that an admin may yet release.
         let doubted =
             if past_revisions && !reader.caller.is_analyst() { Doubted::Listed } else { Doubted::Hidden };
-        let Page { found, last } = match services
+        let Page { at, found, last } = match services
             .list(Listing { filter, past_revisions, in_doubt, doubted, least, reader: Some(reader) }, after)
             .await
         {
             // The cursor keeps the commit to wait for. A retry without one would wait for a later commit each time.
             Err(_) if is_first && services.lags_behind(least) => {
-                return Ok(ListResponse {
-                    documents: Vec::new(),
-                    cursor: Some(cursors.write(&(least, after))),
-                });
+                let cursor = Some(cursors.write(&(least, after)));
+                return Ok((Commits::default(), ListResponse { documents: Vec::new(), cursor }));
             }
             page => page?,
         };
         if past_revisions && last.is_none() {
             services.log.place_fence(soon()).await.map_err(from_log)?;
         }
-        Ok(ListResponse {
-            documents: found.into_iter().map(described).collect(),
-            cursor: last.map(|_| cursors.write(&(least, last))),
-        })
+        let documents = found.into_iter().map(described).collect();
+        let cursor = last.map(|_| cursors.write(&(least, last)));
+        Ok((services.views.numbering().outward(at), ListResponse { documents, cursor }))
     }
 }
 
@@ -143,16 +148,16 @@ impl Services {
                 after,
                 limit: PAGE as u32 + 1,
             };
-            pin.ask_all(&call).await
+            Ok((pin.at, pin.ask_all(&call).await?))
         };
-        let pages = match reader {
+        let (at, pages) = match reader {
             Some(reader) => reader.pinned(&wanted, &attempt).await,
             None => self.views.pinned(&wanted, &attempt).await,
-        };
-        let mut found = Vec::from_iter(pages?.into_iter().flatten());
+        }?;
+        let mut found = Vec::from_iter(pages.into_iter().flatten());
         found.sort_unstable_by_key(|listed| listed.key);
         let last = (found.len() > PAGE).then(|| found[PAGE - 1].key);
         found.truncate(PAGE);
-        Ok(Page { found, last })
+        Ok(Page { at, found, last })
     }
 }

@@ -41,8 +41,8 @@ impl Judged {
             return Ok(());
         };
         let message = format!(
-            "the {index} stage is {staleness} ms stale, over the limit of {limit} ms: this large answer took {} ms \
-             to make. Ask for fewer documents, or raise `max_staleness_ms`",
+            "the {index} stage is {staleness} ms stale, over the limit of {limit} ms: this large answer, or its \
+             line under --audit-reads, took {} ms to make. Ask for fewer documents, or raise `max_staleness_ms`",
             passed.as_millis()
         );
         Err(ApiError { stages: Some(Box::new(stages)), ..ApiError::new(ErrorCode::TooStale, message) })

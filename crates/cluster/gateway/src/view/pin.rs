@@ -196,7 +196,7 @@ impl<'a> Pin<'a> {
         let newest = self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.newest).unwrap_or_default();
         let mut fence =
             self.passed.get().map_or(Commit::ZERO, |seen| seen.terms.fence.needed_for(self.at.keyword));
-        let scope = self.caller.map_or(Scope::Whole, |caller| caller.scope().clone());
+        let scope = self.caller.map_or(Scope::Whole, Caller::scope);
         if scope.wall().is_some() {
             // A wall tests the keyword rows, whichever index is read.
             fence = fence.max(self.at.keyword);

@@ -9,6 +9,7 @@ mod dense;
 mod options;
 mod searches;
 mod turnover;
+mod walls;
 
 use std::{
     collections::BTreeMap,
@@ -362,6 +363,9 @@ fn main() {
     if evicted > 0 {
         bench.store.maintain(Index::Dense, Tier::Disk).unwrap();
         bench.evict(folder, evicted);
+    }
+    if bench.options.walls {
+        return bench.search_behind_walls();
     }
     if bench.options.dense_only {
         return bench.search_dense();

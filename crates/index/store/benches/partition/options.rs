@@ -75,7 +75,10 @@ pub struct Options {
     /// Time the dense stage alone, at rest and by kind of filter. The searches' words bind nothing
     #[arg(long)]
     pub dense_only: bool,
-    /// With --dense-only or --cluster: how many of the searches to check against an exact one
+    /// Time each search at rest behind several walls, and with none
+    #[arg(long)]
+    pub walls: bool,
+    /// With --dense-only, --walls or --cluster: how many of the searches to check against an exact one
     #[arg(long, default_value_t = 0)]
     pub recall: u64,
     /// With --dense-only: every search also names this many courts, whatever their sizes

@@ -6,9 +6,11 @@ use std::{
     num::NonZeroU16,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result};
+use tidemark_core::Timestamp;
 use tidemark_gateway::keys;
 use tidemark_rpc::ClusterKey;
 
@@ -30,6 +32,12 @@ pub enum Command {
         /// Its weight under overload: a key with a share of 3 then has three times the search time of one with 1
         #[arg(long, value_name = "N", default_value = "1")]
         share: NonZeroU16,
+        /// It sees only the revisions whose fields pass this, such as '{"$not": {"matter": "M-7"}}'. Only for the role search
+        #[arg(long, value_name = "JSON")]
+        filter: Option<keys::KeyFilter>,
+        /// When it stops working: 2027-06-30T17:00:00Z, or 90d from now
+        #[arg(long, value_name = "TIME", value_parser = expiry)]
+        expires: Option<Timestamp>,
     },
     /// Remove an API key from that file. Gateways refuse it within seconds
     Revoke {
@@ -46,8 +54,9 @@ pub fn run(command: Command) -> Result<()> {
             write_secret(&file, &pem).with_context(|| format!("cannot make {}", file.display()))?;
             print(format_args!("Wrote {}. Copy it to every node, and keep it secret.", file.display()))
         }
-        Command::Api { file, name, roles, share } => {
-            let key = keys::Key::new(&name, &roles).with_share(share);
+        Command::Api { file, name, roles, share, filter, expires } => {
+            let key =
+                keys::Key::new(&name, &roles).with_share(share).with_filter(filter).with_expiry(expires);
             let printed = writeln!(io::stdout(), "{}", keys::add(&file, key)?);
             if printed.is_err() {
                 keys::revoke(&file, &name)?;
@@ -56,6 +65,12 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { file, name } => Ok(keys::revoke(&file, &name)?),
     }
+}
+
+fn expiry(text: &str) -> Result<Timestamp> {
+    let Ok(wait) = humantime::parse_duration(text) else { return Ok(text.parse()?) };
+    let now = Timestamp(SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
+    Ok(now.plus_millis(wait.as_millis().try_into()?))
 }
 
 /// Once this returns, the file survives a power cut.

@@ -80,6 +80,34 @@ impl Format {
             }
         }
     }
+
+    /// The same within a caller's span, which has one field.
+    pub fn add_callers_event(
+        self,
+        lines: &mut String,
+        time: &str,
+        (field, name): &(&str, String),
+        message: &str,
+        subject: &str,
+    ) {
+        let quoted = |text: &str| serde_json::to_string(text).expect("text is plain data");
+        match self {
+            Self::Text => {
+                lines.extend([time, "  INFO caller{", field, "=", name, "}: audit: ", message]);
+                lines.extend([" subject=", subject, "\n"]);
+            }
+            Self::Json => {
+                lines.extend([
+                    r#"{"timestamp":""#,
+                    time,
+                    r#"","level":"INFO","fields":{"message":""#,
+                    message,
+                ]);
+                lines.extend([r#"","subject":"#, &quoted(subject), r#"},"target":"audit","span":{""#, field]);
+                lines.extend([r#"":"#, &quoted(name), r#","name":"caller"}}"#, "\n"]);
+            }
+        }
+    }
 }
 
 pub struct LogFile {

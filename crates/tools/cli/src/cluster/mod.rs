@@ -10,6 +10,7 @@ pub mod log_file;
 mod log_keeper;
 mod log_queue;
 pub mod node;
+mod read_log;
 pub mod settings;
 mod split;
 pub mod up;

@@ -27,6 +27,7 @@ use super::{
     log_file::{self, LogFile},
     log_keeper::{self, LogKeeper},
     log_queue::{LogQueue, MAX_QUEUED_BYTES},
+    read_log::ReadLog,
     vitals::{self, CountWarnings},
 };
 use crate::models::ModelFolders;
@@ -112,6 +113,18 @@ struct GatewayArgs {
     /// The file from `tidemark key api`. Needed beyond loopback
     #[arg(long, value_name = "FILE", env = "TIDEMARK_API_KEYS")]
     api_keys: Option<PathBuf>,
+    /// Also take signed tokens, which may only search. This is their issuer's JWK set, which is read again as it changes
+    #[arg(long, value_name = "FILE_OR_URL", requires_all = ["issuer", "audience"], env = "TIDEMARK_JWKS")]
+    jwks: Option<String>,
+    /// The `iss` that a token must have
+    #[arg(long, value_name = "NAME", requires = "jwks", env = "TIDEMARK_ISSUER")]
+    issuer: Option<String>,
+    /// The `aud` that a token must have
+    #[arg(long, value_name = "NAME", requires = "jwks", env = "TIDEMARK_AUDIENCE")]
+    audience: Option<String>,
+    /// Log the caller, the commits and the ids of every answer that shows filings, and refuse one that can't be logged
+    #[arg(long, env = "TIDEMARK_AUDIT_READS")]
+    audit_reads: bool,
     /// Serve HTTPS with this PEM certificate chain
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -147,6 +160,10 @@ pub async fn run(args: Args) -> Result<()> {
         // Standard error follows the log into each new file.
         let keeper = LogKeeper::start(log.clone(), || log_keeper::sync(io::stderr()))?;
         tidemark_gateway::audit::keep_with(keeper, gateway.run);
+        if args.gateway.audit_reads {
+            let reads = ReadLog::start(log.clone(), gateway.format, || log_keeper::sync(io::stderr()))?;
+            tidemark_gateway::audit::keep_reads_with(reads);
+        }
     }
     let outcome = run_until_stopped(args).await;
     if gateway.is_some() {
@@ -257,7 +274,9 @@ impl ShardArgs {
 impl GatewayArgs {
     fn config(self) -> http::Config {
         let tls = self.tls_cert.zip(self.tls_key).map(|(certificate, key)| http::Tls { certificate, key });
-        http::Config { address: self.http, keys: self.api_keys, tls, plain_http: self.plain_http }
+        let issuer = self.issuer.zip(self.audience).map(|(name, audience)| http::Issuer { name, audience });
+        let tokens = self.jwks.zip(issuer).map(|(jwks, issuer)| http::Tokens { jwks, issuer });
+        http::Config { address: self.http, keys: self.api_keys, tokens, tls, plain_http: self.plain_http }
     }
 }
 

@@ -52,3 +52,4 @@ mod stored_veils;
 mod sweeps;
 mod upgrades;
 mod values;
+mod walls;

@@ -27,6 +27,7 @@ use findings::{Meant, Tested};
 use super::{
     reading::Reading,
     search::{cases_at, roles_at},
+    shown::Citable,
 };
 use crate::{
     caller::Caller,
@@ -74,15 +75,18 @@ impl Gateway {
         let (draft, sent, request) = off_thread(self.env(), deadline, read).await?;
         let draft = &Arc::new(draft.map_err(|error| ApiError::too_large(format!("`text` {error}")))?);
         let issuer = match sent {
-            Some(sent) => Some(Issuer::until(ring, deadline, request.max_staleness_ms, sent).await?),
+            Some(sent) => Some(Issuer::until(ring, caller, deadline, request.max_staleness_ms, sent).await?),
             None => None,
         };
         let check = |reader, request| check(self.env(), reader, draft, request, deadline);
         // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
         let check = |reader| async move {
-            Ok((views.era(), views.numbered(request, |request| check(reader, request)).await?))
+            let (era, max_staleness_ms) = (views.era(), request.max_staleness_ms);
+            let answer = views.numbered(request, |request| check(reader, request)).await?;
+            Ok(Citable { answer, era, max_staleness_ms })
         };
-        let (era, (answer, cited)) = self.reading(caller, Reading::Filings, check).await?;
+        let Citable { answer: (answer, cited), era, .. } =
+            self.reading(caller, Reading::Filings, check).await?;
         match issuer {
             Some(issuer) => issuer.issue_for_check(self.env(), answer, &cited, era).await,
             None => Ok(answer),

@@ -26,7 +26,7 @@ pub(super) use citations::cases_at;
 pub(super) use roles::roles_at;
 use signature::{Signer, check_unsigned};
 
-use super::reading::Reading;
+use super::{reading::Reading, shown::Citable};
 use crate::{
     caller::Caller,
     encoder,
@@ -63,7 +63,7 @@ impl Gateway {
     ) -> Result<SearchResponse, ApiError> {
         let Services { settings, views, ring, .. } = self.services()?;
         let issuer = match sent {
-            Some(sent) => Some(Box::pin(Issuer::new(ring, &mut request, sent)).await?),
+            Some(sent) => Some(Box::pin(Issuer::new(ring, caller, &mut request, sent)).await?),
             None => None,
         };
         let mut request =
@@ -71,7 +71,7 @@ impl Gateway {
                 .await?;
         let search = |reader| async move {
             // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
-            let era = views.era();
+            let (era, max_staleness_ms) = (views.era(), request.max_staleness_ms);
             let warning = since::check(views, &mut request).await?;
             let deadline = Instant::now() + check_timeout(&request)?;
             let search = |request| {
@@ -79,9 +79,9 @@ impl Gateway {
             };
             let mut answer = views.numbered(request, search).await?;
             answer.warnings.extend(warning);
-            Ok((answer, era))
+            Ok(Citable { answer, era, max_staleness_ms })
         };
-        let (answer, era) = self.reading(caller, Reading::Filings, search).await?;
+        let Citable { answer, era, .. } = self.reading(caller, Reading::Filings, search).await?;
         match issuer {
             Some(issuer) => Box::pin(issuer.issue(self.env(), answer, era)).await,
             None => Ok(answer),
@@ -98,13 +98,13 @@ impl Gateway {
         // A wait for the key after the search would make its staleness too low.
         let signer = Signer::of(ring, deadline).await?;
         let is_unsigned = request.cursor.as_mut().is_some_and(|cursor| !signer.strip(cursor));
-        let wants_forms = request.forms;
+        let (wants_forms, cluster) = (request.forms, reader.caller.cursor_realm(*cluster));
         let mut plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
-            let (settings, cluster) = (settings.clone(), *cluster);
+            let settings = settings.clone();
             let planned = off_thread(self.env(), deadline, move || Plan::new(request, &settings, cluster));
             Box::pin(planned).await??
         } else {
-            Plan::new(request, settings, *cluster)?
+            Plan::new(request, settings, cluster)?
         };
         if is_unsigned {
             check_unsigned(&plan)?;

@@ -20,6 +20,7 @@ use super::{
     ring::Ring,
 };
 use crate::{
+    caller::Caller,
     error::{overloaded, unavailable},
     heavy::off_thread,
     staleness::Judged,
@@ -60,6 +61,9 @@ pub struct Contents<Hits, Figures = Stages, Check = Findings> {
     /// Tells whether the receipt is from before a forced recovery.
     #[serde(default)]
     pub era: u64,
+    /// The mark of the wall that its caller was behind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wall: Option<u128>,
     /// Only a check has these. Its `hits` are the filings that they name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub findings: Option<Check>,
@@ -74,6 +78,7 @@ pub struct Issuer {
     /// As the client sent it, without the vectors that the gateway makes from its text.
     request: Box<RawValue>,
     max_staleness_ms: Option<u64>,
+    wall: Option<u128>,
     deadline: Instant,
     key: ReceiptKey,
     backlog: Backlog,
@@ -83,23 +88,32 @@ impl Issuer {
     /// The time that this takes is deducted from the request's `timeout_ms`.
     pub async fn new(
         ring: &Ring,
+        caller: &Caller,
         request: &mut SearchRequest,
         sent: Box<RawValue>,
     ) -> Result<Self, ApiError> {
         let deadline = Instant::now() + crate::ranking::check_timeout(request)?;
-        let issuer = Self::until(ring, deadline, request.max_staleness_ms, sent).await?;
+        let issuer = Self::until(ring, caller, deadline, request.max_staleness_ms, sent).await?;
         request.timeout_ms = Some(((deadline - Instant::now()).as_millis() as u64).max(1));
         Ok(issuer)
     }
 
     pub async fn until(
         ring: &Ring,
+        caller: &Caller,
         deadline: Instant,
         max_staleness_ms: Option<u64>,
         request: Box<RawValue>,
     ) -> Result<Self, ApiError> {
         let key = ring.known(deadline).await?[0].clone();
-        Ok(Self { request, max_staleness_ms, deadline, key, backlog: ring.backlog.clone() })
+        Ok(Self {
+            request,
+            max_staleness_ms,
+            wall: caller.wall_mark(),
+            deadline,
+            key,
+            backlog: ring.backlog.clone(),
+        })
     }
 
     pub async fn issue(
@@ -136,7 +150,7 @@ impl Issuer {
         stages: &mut Stages,
         era: u64,
     ) -> Result<String, ApiError> {
-        let Self { request, max_staleness_ms, deadline, key, backlog } = self;
+        let Self { request, max_staleness_ms, wall, deadline, key, backlog } = self;
         let judged = Judged::now(*stages, None, max_staleness_ms);
         let stamps = Vec::from_iter(hits.iter().map(|hit| hit.stamp));
         let hits = to_raw_value(hits).expect("an answer is plain data");
@@ -145,7 +159,7 @@ impl Issuer {
         let longest = stages.map(|stage| Stage { staleness_ms: u64::MAX, ..*stage });
         let end_bytes = ending(longest).len();
         let begin = move || {
-            let contents = Contents { request, hits, stamps, era, findings, stages: () };
+            let contents = Contents { request, hits, stamps, era, wall, findings, stages: () };
             let json = serde_json::to_vec(&contents).expect("an answer is plain data");
             Unfinished::new(json.strip_suffix(b"null}").expect("the stages come last"), end_bytes)
         };

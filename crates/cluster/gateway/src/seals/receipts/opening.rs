@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::try_join;
-use tidemark_api::{ApiError, CheckedCitation, Hit, OpenedReceipt, ReceiptRequest, Stages};
+use tidemark_api::{ApiError, CheckedCitation, Hit, OpenedReceipt, ReceiptRequest, Stage, Stages};
 use tidemark_core::{Commit, CommitStamp, Commits, DocKey, PerIndex, PutStamp, Timestamp};
 use tidemark_seals::{LaterRules, Orders};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
@@ -14,7 +14,7 @@ use tokio::time::timeout_at;
 
 use super::{
     contents::{Contents, read},
-    search::stated,
+    search::{sources, stated, without_sources},
 };
 use crate::{
     caller::Caller,
@@ -100,6 +100,14 @@ impl Case {
     }
 }
 
+async fn are_shown(reader: Reader<'_>, wanted: &Wanted, keys: &[DocKey]) -> Result<bool, ApiError> {
+    let found = reader.pinned(wanted, |pin| async move {
+        let view = pin.view().await?;
+        pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None }).await
+    });
+    Ok(found.await?.iter().all(Option::is_some))
+}
+
 impl Gateway {
     pub async fn open_receipt(
         &self,
@@ -118,7 +126,7 @@ impl Gateway {
         let wanted = Wanted::within(READ_TIMEOUT);
         let turn = timeout_at(wanted.deadline, ring.openings.acquire()).await;
         let _turn = turn.map_err(|_| overloaded("too many receipts are being opened"))?;
-        let (Contents { request, hits, stamps, stages, era, findings }, key) =
+        let (Contents { request, hits, stamps, stages, era, wall, findings }, key) =
             read(self.env(), ring, request.receipt, wanted.deadline).await?;
 
         let keys = &Vec::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
@@ -136,10 +144,29 @@ impl Gateway {
         let case = Arc::new(Case { hits, stamps, stages, kept_through, is_own, highest_stamp });
 
         let judged = case.clone();
-        let judge = move || (stated(request), judged.later_rules(&orders));
-        let (request, later) = off_thread(self.env(), wanted.deadline, judge).await?;
-        let mut verdicts =
-            Vec::from_iter((0..keys.len()).map(|it| case.judge(it, later[it], &standings[it], None)));
+        let filter = reader.caller.key().filter().cloned();
+        let is_from_beyond = filter.is_some() && wall != reader.caller.wall_mark();
+        let judge = move || {
+            let is_walled = |hit: &Hit| filter.as_ref().is_some_and(|it| !it.passes(hit.fields.json()));
+            let sources = if is_from_beyond { sources(&request) } else { Vec::new() };
+            (
+                stated(request),
+                sources,
+                judged.later_rules(&orders),
+                Vec::from_iter(judged.hits.iter().map(is_walled)),
+            )
+        };
+        let (mut request, sources, later, mut are_walled) =
+            off_thread(self.env(), wanted.deadline, judge).await?;
+        // Filings that cite a walled one, or are like it, tell what it is.
+        if !sources.is_empty() && !are_shown(reader, &wanted, &sources).await? {
+            request = without_sources(&request);
+            are_walled.fill(true);
+        }
+        let mut verdicts = Vec::from_iter((0..keys.len()).map(|it| match are_walled[it] {
+            true => Some(false),
+            false => case.judge(it, later[it], &standings[it], None),
+        }));
 
         // These views are later than the orders, so they have all that their sweeps have withheld. The first waits for nothing.
         for session in [Commits::default(), acknowledged] {
@@ -167,7 +194,8 @@ impl Gateway {
             citations: None,
             unchecked: None,
             withheld: Vec::new(),
-            stages,
+            stages: stages
+                .map(|stage| Stage { left_out: stage.left_out.filter(|_| !is_from_beyond), ..*stage }),
         };
         for ((rank, hit), is_shown) in (1..).zip(&case.hits).zip(verdicts) {
             match is_shown {

@@ -7,6 +7,7 @@ use std::{
 
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::{RawValue, to_raw_value};
+use tidemark_core::DocKey;
 
 use crate::ranking::{ranks_nothing, split_fields};
 
@@ -27,6 +28,24 @@ pub fn stated(request: Box<RawValue>) -> Box<RawValue> {
     }
     parts.extend(cursor.as_deref().map(|cursor| ("cursor".into(), cursor)));
     parts.extend(filter.as_deref().map(|filter| ("filter".into(), filter)));
+    json(&parts)
+}
+
+const RELATIONS: [&str; 2] = ["cites", "like"];
+
+/// The filings that a search began from.
+pub fn sources(request: &RawValue) -> Vec<DocKey> {
+    let parts = serde_json::from_str::<BTreeMap<String, &RawValue>>(request.get()).unwrap_or_default();
+    let ids = RELATIONS.iter().filter_map(|&key| serde_json::from_str::<String>(parts.get(key)?.get()).ok());
+    ids.map(|id| DocKey::of(&id)).collect()
+}
+
+pub fn without_sources(request: &RawValue) -> Box<RawValue> {
+    let withheld = json("withheld");
+    let mut parts = serde_json::from_str::<BTreeMap<String, &RawValue>>(request.get()).unwrap_or_default();
+    for (_, id) in parts.iter_mut().filter(|(key, id)| RELATIONS.contains(&&***key) && id.get() != "null") {
+        *id = &withheld;
+    }
     json(&parts)
 }
 

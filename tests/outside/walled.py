@@ -1,0 +1,62 @@
+"""Analysts whose keys have filters, and the checks of what they are shown.
+
+A document's court and year change with each version, so documents cross these walls all the time.
+Searches are judged as any other, with the wall as a further filter.
+"""
+
+import random
+from collections.abc import Iterator
+
+from corpus import DRAFTS, INDEXES, Flags, Json, Pool, number
+from model import Model, Verdict
+from run import Run
+
+HIDDEN_COURT, FIRST_YEAR = 3, 2010
+# The first hides a few documents, and the second most.
+WALLS = {"wal": {"$not": {"court": f"c{HIDDEN_COURT}"}}, "wes": {"year": {"gte": FIRST_YEAR}}}
+
+
+def is_walled(record: Json) -> bool:
+    return record.get("key") in WALLS
+
+
+def passing(pool: Pool, key: str, places: Json) -> Flags:
+    passes: Flags = pool.courts[places] != HIDDEN_COURT if key == "wal" else pool.years[places] >= FIRST_YEAR
+    return passes
+
+
+def hides(record: Json, hit: Json) -> bool:
+    fields = hit["fields"]
+    hidden = {"wal": fields["court"] == f"c{HIDDEN_COURT}", "wes": fields["year"] < FIRST_YEAR}
+    return bool(hidden.get(record.get("key"), False))
+
+
+def work(run: Run, key: str, think: float) -> None:
+    """Its answers stay out of the run's lists, since others would repeat them without the wall."""
+    while not run.stop.wait(random.expovariate(1 / think)):
+        draw, docs = random.random(), [*list(run.source.busy), *random.choices(run.source.bulk, k=30)]
+        if draw < 0.5:
+            body = run.query() | {"session": run.saved}
+            first = run.client.call("search", "POST", "/v1/search", body, key=key)
+            if first["status"] == 200 and draw < 0.15:
+                run.repeat(first, key=key)
+        elif draw < 0.65 and run.receipts:
+            run.reopen(random.choice(run.receipts), key=key)
+        elif draw < 0.85:
+            run.read(random.choice(INDEXES), random.sample(docs, 10), {"session": run.saved}, key=key)
+        else:
+            run.get(random.choice(docs), run.saved, key=key)
+
+
+def read(pool: Pool, model: Model, record: Json) -> Iterator[Verdict]:
+    """A read of vectors reports no keyword commit, so any text since its session's may have passed."""
+    least = model.saved["keyword"].through(int(record["request"]["session"].split(".")[0])).versions
+    most = model.received["keyword"].through(record["end"]).versions
+    for id_, revision, deleted, draft in record["answer"]["documents"]:
+        doc = number(id_)
+        texts = range(max(int(least[doc]), DRAFTS), int(most[doc]) + 1)
+        if record["index"] == "keyword" and revision:
+            shown = revision * DRAFTS + (draft or 0)
+            texts = range(shown, shown + 1)
+        if not any(passing(pool, record["key"], pool.place(doc, version)) for version in texts):
+            yield "walls.read", (revision, deleted, draft) == (0, 0, None), (doc, revision)
