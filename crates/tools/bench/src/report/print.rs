@@ -164,6 +164,11 @@ impl Report {
             let value = share.value().map_or("-".into(), |value| format!("{value:.4}"));
             writeln!(f, "  {name:<35} {value:>6} ({} of {})", share.found, share.of)?;
         }
+        let pages = Vec::from_iter(
+            checks.pages_by_misses.iter().map(|(misses, pages)| format!("{misses} in {pages}")),
+        );
+        writeln!(f, "  misses of the top 10, by pages: {}", pages.join(", "))?;
+        findings(f, "missed", &checks.top_ten_misses)?;
         let recall = |share: &Share| share.value().map_or("-".into(), |value| format!("{value:.3}"));
         let kinds: Vec<_> =
             checks.recall_by_kind.iter().map(|(kind, share)| format!("{kind} {}", recall(share))).collect();

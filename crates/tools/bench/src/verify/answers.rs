@@ -26,6 +26,8 @@ use crate::{
 /// The promised bounds: relative for keyword scores, and for each unit query vector otherwise.
 const KEYWORD_TOLERANCE: f64 = 1e-4;
 const VECTOR_TOLERANCE: f64 = 0.02;
+/// Rounding token vectors to eight bits seldom moves the difference of two documents' scores by more, for each query vector.
+const USUAL_ROUNDING: f64 = 0.001;
 /// A neighbour is fresh if its vector was written this shortly before the pinned commit.
 const FRESH_FOR: Seconds = 30.0;
 const PAGE: usize = SearchRequest::DEFAULT_LIMIT as usize;
@@ -104,6 +106,14 @@ struct Judge<'a> {
     terms: Terms,
     meaning: Meaning,
     violations: Findings,
+    top_ten_misses: Findings,
+}
+
+pub struct Judgement {
+    pub quality: Quality,
+    pub violations: Findings,
+    /// The exact pipeline's hits that the page lacks, by the likeliest reason.
+    pub top_ten_misses: Findings,
 }
 
 pub fn judge(
@@ -113,11 +123,12 @@ pub fn judge(
     job: &Job,
     truth: &Truth,
     pages: &[SearchResponse],
-) -> (Quality, Findings) {
+) -> Judgement {
     let mut terms = Terms::default();
     let meaning = terms.add(&job.query.wording);
+    let (violations, top_ten_misses) = Default::default();
     let mut judge =
-        Judge { corpus, token_bits, history, job, truth, terms, meaning, violations: Findings::default() };
+        Judge { corpus, token_bits, history, job, truth, terms, meaning, violations, top_ten_misses };
     for page in pages {
         page.hits
             .iter()
@@ -129,7 +140,7 @@ pub fn judge(
         Kind::Keyword => judge.keyword_stage(&pages[0].hits),
         Kind::Dense | Kind::DenseFiltered | Kind::DenseFresh => judge.dense_stage(&pages[0]),
     };
-    (quality, judge.violations)
+    Judgement { quality, violations: judge.violations, top_ten_misses: judge.top_ten_misses }
 }
 
 fn documents<'a>(hits: impl IntoIterator<Item = &'a Hit>) -> HashSet<u64> {
@@ -284,7 +295,35 @@ impl Judge<'_> {
         let found = documents(&pages[0].hits);
         let top_ten_overlap =
             Share::count(ranking.iter().take(PAGE).map(|(_, document)| found.contains(document)));
+        let mut missed = ranking[..top_ten_overlap.of].to_vec();
+        missed.retain(|(_, document)| !found.contains(document));
+        self.explain_misses(&missed, &ranking, &found);
         Quality { top_ten_overlap, ..Default::default() }
+    }
+
+    /// Takes the exact pipeline's token scores and documents, best first: those that the page lacks, and all.
+    fn explain_misses(&mut self, missed: &[(f64, u64)], ranking: &[(f64, u64)], found: &HashSet<u64>) {
+        let Job { question, query, .. } = self.job;
+        let rounding = USUAL_ROUNDING * (query.tokens.len() / self.corpus.shape().token_dims) as f64;
+        let last_hit = ranking.iter().rposition(|(_, document)| found.contains(document));
+        for &(score, document) in missed {
+            let place = ranking.iter().position(|&(_, other)| other == document);
+            let lead = score - last_hit.map_or(score, |last| ranking[last].0);
+            let rank_in = |list: &[Candidate]| Some(list.iter().position(|it| it.document == document)? + 1);
+            let ranks = [rank_in(&self.truth.keyword), rank_in(&self.truth.dense)];
+            let reason = match ranks {
+                _ if place > last_hit => "a document that is no exact candidate took its place",
+                _ if lead > 0.0 && lead <= rounding => "its token score is within rounding of a hit's",
+                [None, _] => "the dense stage missed it",
+                [Some(_), _] => "it ties with the last keyword candidate, or rounding was unusual",
+            };
+            let count = missed.len();
+            let example = format!(
+                "{count} for {:?} ({question:?}): ranks {ranks:?}, {lead:.4} ahead",
+                query.wording.text
+            );
+            self.top_ten_misses.add(reason, example);
+        }
     }
 
     /// No hit comes from below the keyword cut, and no candidate above it is skipped unless it was sealed.

@@ -15,13 +15,14 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tidemark_workload::{Corpus, QueryKind};
 
+use self::{
+    answers::Judgement,
+    brute_force::Job,
+    history::{History, View},
+};
 pub use self::{
     answers::{Quality, Share},
     staleness::Staleness,
-};
-use self::{
-    brute_force::Job,
-    history::{History, View},
 };
 use crate::record::{Findings, Run};
 
@@ -33,6 +34,9 @@ pub struct Verification {
     pub quality: Quality,
     pub recall_by_kind: BTreeMap<QueryKind, Share>,
     pub recall_by_window: Vec<Share>,
+    /// How many pages lack so many of the exact pipeline's top 10.
+    pub pages_by_misses: BTreeMap<usize, usize>,
+    pub top_ten_misses: Findings,
     pub staleness: Staleness,
     pub violations: Findings,
     pub seconds: f64,
@@ -61,11 +65,17 @@ pub fn verify(corpus: &Corpus, run: &Run) -> Verification {
     let mut verification =
         Verification { answers_checked: samples.len(), undecidable: undecidable.len(), ..Default::default() };
     verification.recall_by_window = run.plan.windows().map(|_| Share::default()).collect();
-    for (((quality, violations), job), sample) in judged.iter().zip(&jobs).zip(&samples) {
+    for ((Judgement { quality, violations, top_ten_misses }, job), sample) in
+        judged.iter().zip(&jobs).zip(&samples)
+    {
         *verification.recall_by_kind.entry(job.query.kind).or_default() += quality.recall();
         if let Some(window) = run.plan.window_of(run.plan.time_of(sample.pages[0].stages.dense.commit_time)) {
             verification.recall_by_window[window] += quality.recall();
         }
+        if let Share { found, of: of @ 1.. } = quality.top_ten_overlap {
+            *verification.pages_by_misses.entry(of - found).or_default() += 1;
+        }
+        verification.top_ten_misses.merge(top_ten_misses);
         verification.quality.merge(quality);
         verification.violations.merge(violations);
     }
