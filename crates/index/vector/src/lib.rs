@@ -12,6 +12,7 @@ mod crew;
 mod dense;
 mod kernel;
 mod quantize;
+mod ranks;
 mod token;
 mod train;
 
@@ -19,11 +20,12 @@ pub use cells::{Assignment, Codebook, Codebooks, Directive, Effect, Generation, 
 pub use closeness::{is_close_dense, is_close_tokens};
 pub use crew::Crew;
 pub use dense::{
-    ANY_TAG, Band, Brief, Card, CardQuery, CellTable, DenseCollector, DenseSearch, DenseSegment, Explored,
-    Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset, Surveys, TableView,
-    TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
+    ANY_TAG, Band, Brief, Card, CardQuery, CardSlot, CellTable, DenseCollector, DenseSearch, DenseSegment,
+    Explored, Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset, Surveys,
+    TableView, TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, check};
+pub use ranks::near_rank;
 pub use token::{MaxSim, TokenSegment, encode_tokens, encode_tokens_in, is_same_tokens, reduce_tokens};
 pub use train::{Brake, Corpus, Policy, Sample, Settler, Trainer, filing_backlog, train};
 

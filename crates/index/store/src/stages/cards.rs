@@ -7,20 +7,13 @@
 //! the row instead. So does one that reads a card while it is replaced: searches use the cards only at commits that
 //! those have reached, and the writer raises a card's commit past all of these before it changes anything else.
 
-use std::sync::{
-    Arc,
-    atomic::{
-        AtomicU64,
-        Ordering::{Acquire, Relaxed, Release},
-        fence,
-    },
-};
+use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use tidemark_core::Commit;
-use tidemark_segment::{prefetch, prefetch_all, verify_reads};
-use tidemark_vector::{Card, DenseSegment};
+use tidemark_segment::{prefetch, verify_reads};
+use tidemark_vector::{Card, CardSlot, DenseSegment};
 
 use crate::{Store, segment::Segment, table::Ordinal};
 
@@ -30,32 +23,6 @@ const CHUNK_CARDS: usize = 1 << 17;
 const FIRST_CARDS: usize = 1 << 11;
 /// A card's line is asked for this many rows before it is written.
 const AHEAD: u32 = 16;
-
-#[derive(Default)]
-#[repr(align(64))]
-struct Line {
-    codes: [AtomicU64; 7],
-    /// The card's scale in the low 16 bits. Above it is the commit from which on the document has either a dense row with
-    /// this card, or none. Commits have 48 bits in files too.
-    commit_and_scale: AtomicU64,
-}
-
-impl Line {
-    /// The card, and the commit from which on it is right.
-    #[inline(always)]
-    fn read(&self) -> (Card, Commit) {
-        let codes = self.codes.each_ref().map(|codes| codes.load(Relaxed));
-        fence(Acquire);
-        let commit_and_scale = self.commit_and_scale.load(Relaxed);
-        (Card { codes, scale: commit_and_scale as u16 }, Commit(commit_and_scale >> u16::BITS))
-    }
-
-    fn write(&self, card: Card, from: Commit) {
-        self.commit_and_scale.store(from.0 << u16::BITS | u64::from(card.scale), Relaxed);
-        fence(Release);
-        self.codes.iter().zip(card.codes).for_each(|(own, codes)| own.store(codes, Relaxed));
-    }
-}
 
 #[derive(Default)]
 pub struct Cards {
@@ -68,7 +35,10 @@ pub struct Cards {
 #[derive(Clone, Default)]
 pub(super) struct Deck {
     through: Commit,
-    chunks: Vec<Arc<[Line]>>,
+    /// From its commit on, a slot's document has either a dense row with its card, or none.
+    chunks: Vec<Arc<[CardSlot]>>,
+    /// That of any document past the chunks.
+    blank: Arc<CardSlot>,
 }
 
 impl Cards {
@@ -88,34 +58,18 @@ impl Deck {
         }
     }
 
+    /// A document that has no dense row may have any card.
     #[inline(always)]
-    fn line(&self, ordinal: Ordinal) -> Option<&Line> {
+    pub fn slot(&self, ordinal: Ordinal) -> &CardSlot {
         let (chunk, place) = Self::place(ordinal);
-        self.chunks.get(chunk)?.get(place)
+        self.chunks.get(chunk).and_then(|chunk| chunk.get(place)).unwrap_or(&self.blank)
     }
 
-    #[inline(always)]
-    pub fn prefetch(&self, ordinal: Ordinal) {
-        if let Some(line) = self.line(ordinal) {
-            prefetch(line);
-        }
-    }
-
-    pub fn prefetch_all(&self, ordinals: impl Iterator<Item = Ordinal>) {
-        prefetch_all(ordinals.filter_map(|ordinal| self.line(ordinal)).map(std::ptr::from_ref));
-    }
-
-    /// A document's card, and the commit from which on it is right. One that has no dense row may have any card.
-    #[inline(always)]
-    pub fn read(&self, ordinal: Ordinal) -> (Card, Commit) {
-        self.line(ordinal).map(Line::read).unwrap_or_default()
-    }
-
-    fn line_to_write(&mut self, ordinal: Ordinal) -> &Line {
+    fn slot_to_write(&mut self, ordinal: Ordinal) -> &CardSlot {
         let (chunk, place) = Self::place(ordinal);
         while self.chunks.len() <= chunk {
             let cards = if self.chunks.is_empty() { FIRST_CARDS } else { CHUNK_CARDS };
-            self.chunks.push((0..cards).map(|_| Line::default()).collect());
+            self.chunks.push((0..cards).map(|_| CardSlot::default()).collect());
         }
         &self.chunks[chunk][place]
     }
@@ -124,21 +78,21 @@ impl Deck {
     fn add(&mut self, segment: &Segment<DenseSegment>, applied: Commit) {
         for row in 0..segment.rows() {
             if row + AHEAD < segment.rows() && segment.born(row + AHEAD) > self.through {
-                self.prefetch(segment.ordinal(row + AHEAD));
+                prefetch(self.slot(segment.ordinal(row + AHEAD)));
             }
             if segment.born(row) <= self.through {
                 continue;
             }
-            let line = self.line_to_write(segment.ordinal(row));
-            let (known, from) = line.read();
+            let slot = self.slot_to_write(segment.ordinal(row));
+            let (known, from) = slot.read();
             if segment.died(row) <= applied {
-                line.write(known, from.max(segment.died(row)));
+                slot.write(known, from.max(segment.died(row).0));
                 continue;
             }
             // A row that only moves to another cell keeps its card, which so goes on serving earlier commits.
             let card = segment.format.card(row);
             if card != known {
-                line.write(card, from.max(segment.born(row)));
+                slot.write(card, from.max(segment.born(row).0));
             }
         }
     }

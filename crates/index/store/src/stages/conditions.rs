@@ -120,6 +120,14 @@ impl<'a> Conditions<'a> {
         Ok(failed)
     }
 
+    /// A keyword segment's [groups](RowFilter::groups), if they are known.
+    pub fn groups(&self, segment: usize) -> Option<&'a FixedBitSet> {
+        match self.test {
+            Test::Filter(filters) => filters.of_segment(segment).groups(),
+            Test::Words(_) => None,
+        }
+    }
+
     /// About the share of the keyword rows that pass.
     pub fn share(&self) -> f32 {
         let rows = self.reader.keyword.snapshot.segments.iter().map(|segment| segment.rows() as f32);

@@ -3,9 +3,11 @@
 //! Each row's [card](super::cards) bounds its score. The rows are then taken from the highest bound down, until the
 //! bounds fall below the list's threshold. Only those are tested for the words' positions, and scored.
 
+use std::ops::RangeInclusive;
+
 use tidemark_core::{Commit, Index};
 use tidemark_segment::Stopped;
-use tidemark_vector::{Card, CardQuery, DenseSegment};
+use tidemark_vector::{CardQuery, DenseSegment, near_rank};
 
 use super::{best::Best, cards::Deck, conditions::Conditions};
 use crate::{
@@ -14,10 +16,8 @@ use crate::{
     view::{Pass, Verdict, check},
 };
 
-/// Rows' lives, and then their cards, are asked for this many at a time, and one such burst before they are read.
-const BURST: usize = 2 * Card::BATCH;
 /// About 50 µs of reading cards.
-const ROWS_BETWEEN_CHECKS: usize = 8192;
+const ROWS_BETWEEN_CHECKS: usize = 2048;
 /// Hopeful rows are tested and scored this many at a time.
 const BATCH: usize = 48;
 
@@ -40,21 +40,23 @@ pub(super) struct Listed<'s, 'a> {
 
 impl Listed<'_, '_> {
     pub fn search(&self, conditions: &mut Conditions<'_>, best: &mut Best) -> Result<(), Stopped> {
-        let mut hopeful = self.visible_candidates(conditions)?;
+        let segments = self.pass.reader.begun_keyword_segments().len();
+        let candidates = (0..segments).map(|place| conditions.candidates(place).len()).sum();
         // The threshold forms only once the list is full.
-        if hopeful.len() > best.depth() {
-            self.bound(&mut hopeful)?;
-        }
+        let bounds = match candidates > best.depth() {
+            true => self.bounds(conditions, candidates)?,
+            false => vec![f32::INFINITY; candidates],
+        };
         // So many should fill the list, with room for the bounds' excess.
         let tests_a_match =
             conditions.at_most() / conditions.estimate_with_words().unwrap_or(usize::MAX).max(1);
-        let mut count = (2 * best.depth() * tests_a_match.max(1)).max(BATCH);
-        let ascending = |a: &Hopeful, b: &Hopeful| a.at_most.total_cmp(&b.at_most);
-        while !hopeful.is_empty() {
-            let first = hopeful.len().saturating_sub(count);
-            hopeful.select_nth_unstable_by(first, ascending);
-            hopeful[first..].sort_unstable_by(ascending);
-            for batch in hopeful[first..].rchunks(BATCH) {
+        let mut rank = (3 * best.depth() * tests_a_match.max(1)).max(BATCH);
+        let mut highest = f32::INFINITY;
+        while highest >= best.threshold() {
+            let lowest = near_rank(&bounds, rank, |&bound| bound).max(best.threshold());
+            let mut hopeful = self.visible_within(lowest..=highest, &bounds, conditions);
+            hopeful.sort_unstable_by(|a, b| a.at_most.total_cmp(&b.at_most));
+            for batch in hopeful.rchunks(BATCH) {
                 check(self.stop)?;
                 let hopeless = batch.partition_point(|row| row.at_most < best.threshold());
                 self.offer(&batch[hopeless..], conditions, best)?;
@@ -62,75 +64,87 @@ impl Listed<'_, '_> {
                     return Ok(());
                 }
             }
-            hopeful.truncate(first);
-            hopeful.retain(|row| row.at_most >= best.threshold());
-            count *= 4;
+            if lowest == f32::NEG_INFINITY {
+                break;
+            }
+            highest = highest.min(lowest.next_down());
+            rank *= 4;
         }
         Ok(())
     }
 
-    fn visible_candidates(&self, conditions: &mut Conditions<'_>) -> Result<Vec<Hopeful>, Stopped> {
+    /// For each candidate, segment by segment: its card's bound, or its score if the card is too new for the view.
+    fn bounds(&self, conditions: &mut Conditions<'_>, candidates: usize) -> Result<Vec<f32>, Stopped> {
+        let mut bounds = Vec::with_capacity(candidates + BATCH);
+        let mut ordinals = Vec::with_capacity(candidates.min(2 * ROWS_BETWEEN_CHECKS));
+        for (place, segment) in self.pass.reader.begun_keyword_segments().iter().enumerate() {
+            for rows in conditions.candidates(place).chunks(ROWS_BETWEEN_CHECKS) {
+                // A loop this short overlaps as many misses as the core can have. Most of a burst of prefetches would be dropped.
+                ordinals.extend(rows.iter().map(|&row| segment.ordinal(row)));
+                if ordinals.len() >= ROWS_BETWEEN_CHECKS {
+                    self.bound(&ordinals, &mut bounds)?;
+                    ordinals.clear();
+                }
+            }
+        }
+        self.bound(&ordinals, &mut bounds).map(|()| bounds)
+    }
+
+    fn bound(&self, ordinals: &[Ordinal], bounds: &mut Vec<f32>) -> Result<(), Stopped> {
+        check(self.stop)?;
+        let first = bounds.len();
+        let slots = Vec::from_iter(ordinals.iter().map(|&ordinal| self.deck.slot(ordinal)));
+        self.query.bounds(&slots, self.pass.reader.view.at.dense.0, bounds);
+        let bounds = &mut bounds[first..];
+        let too_new = Vec::from_iter((0..bounds.len()).filter(|&place| bounds[place] == f32::INFINITY));
+        for places in too_new.chunks(BATCH) {
+            places.iter().for_each(|&place| self.pass.prefetch(ordinals[place]));
+            let held = Vec::from_iter(
+                places.iter().filter_map(|&place| Some((place, self.version(ordinals[place])?))),
+            );
+            places.iter().for_each(|&place| bounds[place] = f32::NEG_INFINITY);
+            self.score(&held, |place, score| bounds[place] = score);
+            check(self.stop)?;
+        }
+        Ok(())
+    }
+
+    /// The visible candidates whose bounds are within a range.
+    fn visible_within(
+        &self,
+        range: RangeInclusive<f32>,
+        mut bounds: &[f32],
+        conditions: &mut Conditions<'_>,
+    ) -> Vec<Hopeful> {
+        /// Nearly always none of so many is, which SIMD tells in a few steps.
+        const GROUP: usize = 16;
         let reader = self.pass.reader;
+        let segments = reader.begun_keyword_segments();
         let mut hopeful = Vec::new();
-        for (place, segment) in reader.begun_keyword_segments().iter().enumerate() {
+        for (place, segment) in segments.iter().enumerate() {
             let rows = conditions.candidates(place);
-            hopeful.reserve(rows.len());
-            let mut ahead = rows.chunks(BURST);
-            let mut ask_ahead = || segment.prefetch_rows(ahead.next().unwrap_or_default());
-            ask_ahead();
-            for (burst, rows) in (1_usize..).zip(rows.chunks(BURST)) {
-                if (burst * BURST).is_multiple_of(ROWS_BETWEEN_CHECKS) {
-                    check(self.stop)?;
-                }
-                ask_ahead();
-                for &row in rows.iter().filter(|&&row| segment.is_visible(row, reader.view.at.keyword)) {
-                    let ordinal = segment.ordinal(row);
-                    hopeful.push(Hopeful { at_most: f32::INFINITY, ordinal, segment: place as u32, row });
+            let own = bounds.split_off(..rows.len()).expect("each candidate has a bound");
+            for (rows, bounds) in rows.chunks(GROUP).zip(own.chunks(GROUP)) {
+                if bounds.iter().fold(false, |any, bound| any | (bound >= range.start())) {
+                    for (&row, &at_most) in rows.iter().zip(bounds).filter(|(_, bound)| range.contains(bound))
+                    {
+                        segment.prefetch_row(row);
+                        hopeful.push(Hopeful {
+                            at_most,
+                            ordinal: Ordinal::default(),
+                            segment: place as u32,
+                            row,
+                        });
+                    }
                 }
             }
         }
-        Ok(hopeful)
-    }
-
-    /// Gives each row its card's bound, or its score if the card is too new for the view.
-    fn bound(&self, hopeful: &mut [Hopeful]) -> Result<(), Stopped> {
-        let commit = self.pass.reader.view.at.dense;
-        let mut cards = [Card::default(); Card::BATCH];
-        let mut bounds = [0.0; Card::BATCH];
-        let mut too_new = Vec::new();
-        self.deck.prefetch_all(hopeful.iter().take(BURST).map(|row| row.ordinal));
-        for first in (0..hopeful.len()).step_by(Card::BATCH) {
-            if first % ROWS_BETWEEN_CHECKS == 0 {
-                check(self.stop)?;
-            }
-            if first % BURST == 0 {
-                self.deck.prefetch_all(hopeful.iter().skip(first + BURST).take(BURST).map(|row| row.ordinal));
-            }
-            let places = first..hopeful.len().min(first + Card::BATCH);
-            for (place, card) in places.clone().zip(&mut cards) {
-                let from;
-                (*card, from) = self.deck.read(hopeful[place].ordinal);
-                if from > commit {
-                    too_new.push(place);
-                }
-            }
-            self.query.bounds(&cards[..places.len()], &mut bounds);
-            hopeful[places].iter_mut().zip(bounds).for_each(|(row, bound)| row.at_most = bound);
-        }
-        too_new.chunks(BATCH).try_for_each(|places| {
-            self.bound_by_scores(hopeful, places);
-            check(self.stop)
-        })
-    }
-
-    fn bound_by_scores(&self, hopeful: &mut [Hopeful], places: &[usize]) {
-        places.iter().for_each(|&place| self.pass.prefetch(hopeful[place].ordinal));
-        let mut held = Vec::with_capacity(places.len());
-        for &place in places {
-            hopeful[place].at_most = f32::NEG_INFINITY;
-            held.extend(self.version(hopeful[place].ordinal).map(|version| (place, version)));
-        }
-        self.score(&held, |place, score| hopeful[place].at_most = score);
+        hopeful.retain_mut(|own| {
+            let segment = &segments[own.segment as usize];
+            own.ordinal = segment.ordinal(own.row);
+            segment.is_visible(own.row, reader.view.at.keyword)
+        });
+        hopeful
     }
 
     /// Takes rows in ascending order, and lists those that meet the conditions and score well enough.

@@ -4,13 +4,10 @@ use std::sync::Arc;
 
 use arc_swap::Guard;
 use tidemark_core::Commit;
-use tidemark_vector::{Card, CardQuery, RowId, RowLocator, Vectors};
+use tidemark_vector::{CardQuery, RowId, RowLocator, Vectors};
 
 use super::cards::Deck;
 use crate::{segment, table::Ordinal, view::Reader};
-
-/// Cards are asked for this many at a time.
-const ASKED_CARDS: usize = 8 * Card::BATCH;
 
 pub(super) struct Locator<'a> {
     reader: &'a Reader<'a>,
@@ -26,24 +23,14 @@ impl<'a> Locator<'a> {
 }
 
 impl RowLocator for Locator<'_> {
-    fn bounds(&self, ids: &[RowId], all: &mut Vec<f32>) {
+    fn has_bounds(&self) -> bool {
+        self.cards.is_some()
+    }
+
+    fn bounds(&self, documents: &[u32], all: &mut Vec<f32>) {
         let Some((deck, query)) = &self.cards else { return };
-        let mut cards = [Card::default(); Card::BATCH];
-        let mut is_too_new = [false; Card::BATCH];
-        let mut bounds = [0.0; Card::BATCH];
-        for ids in ids.chunks(ASKED_CARDS) {
-            deck.prefetch_all(ids.iter().map(|id| Ordinal(id.document)));
-            for ids in ids.chunks(Card::BATCH) {
-                for ((id, card), is_too_new) in ids.iter().zip(&mut cards).zip(&mut is_too_new) {
-                    let from;
-                    (*card, from) = deck.read(Ordinal(id.document));
-                    *is_too_new = from > self.reader.view.at.dense;
-                }
-                query.bounds(&cards[..ids.len()], &mut bounds);
-                let own = bounds.iter().zip(is_too_new).take(ids.len());
-                all.extend(own.map(|(&bound, is_too_new)| if is_too_new { f32::INFINITY } else { bound }));
-            }
-        }
+        let slots = Vec::from_iter(documents.iter().map(|&document| deck.slot(Ordinal(document))));
+        query.bounds(&slots, self.reader.view.at.dense.0, all);
     }
 
     fn locate(&self, ids: &[RowId], rows: &mut dyn FnMut(usize, u32, u32)) {

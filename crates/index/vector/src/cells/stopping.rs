@@ -23,6 +23,9 @@ const DOUBT_CELLS: f32 = 12.0;
 const STRAYED_DOUBT_CELLS: f32 = 350.0;
 /// and at least this share of them is taken to be in cells, so that one late row is not the end of all trust.
 const LEAST_IN_CELLS: f32 = 0.125;
+/// Its [opening](opening_cells) has one cell in so many. On real text that is about a seventh of those that it scans.
+const OPENING_ONE_IN: usize = 384;
+const OPENING_ONE_IN_WITH_CONDITIONS: usize = 160;
 /// A search is early until it has scanned this many cells.
 const EARLY_CELLS: usize = 8;
 /// An early round multiplies the cells scanned by this, and a later one adds two fifths. Each round waits for memory
@@ -43,6 +46,13 @@ const NEAR_ONE_IN: usize = 1024;
 const NEAR_SCATTERS: f32 = 3.2;
 /// and is never less than this. Among wide vectors some queries are far from every centre, and would scan nearly all cells.
 const LEAST_NEARNESS: f32 = 0.7;
+
+/// No search stops before it has scanned this many cells. Their entries can therefore be read together and tested best first, which
+/// halves the rows that ever lead. With conditions, searches go further anyway.
+pub(crate) fn opening_cells(all_cells: usize, has_conditions: bool) -> usize {
+    let one_in = if has_conditions { OPENING_ONE_IN_WITH_CONDITIONS } else { OPENING_ONE_IN };
+    (all_cells / one_in).max(DOUBT_CELLS as usize + 1).min(all_cells)
+}
 
 /// The tolerance is multiplied by this. The best rows of a query that is far from every centre lie thinly over many cells, so
 /// more of them are left at any yield.
@@ -132,4 +142,11 @@ fn a_query_gets_less_of_the_tolerance_the_less_its_best_centres_stand_out() {
     assert!(near == 1.0 && (0.82..0.88).contains(&far) && lost == LEAST_NEARNESS, "{near} {far} {lost}");
     assert_eq!(nearness_of(&scores, None), 1.0);
     assert_eq!(nearness_of(&[0.5; 16], Some(0.0)), LEAST_NEARNESS);
+}
+
+#[test]
+fn the_openings_by_which_holds_replay_stay_as_they_are() {
+    for (all_cells, opening) in [(1, [1, 1]), (512, [13, 13]), (4096, [13, 25]), (16_384, [42, 102])] {
+        assert_eq!([false, true].map(|has_conditions| opening_cells(all_cells, has_conditions)), opening);
+    }
 }

@@ -4,43 +4,59 @@
 //! its 56 bytes, and those of the last eight are spread over the lowest bits. It gives a score that the row's cannot
 //! exceed, so it only spares reading rows, and changes no answer. For a row of length 1 the excess is about 0.02.
 
+use std::sync::atomic::{
+    Ordering::{Acquire, Relaxed, Release},
+    fence,
+};
+
+use tidemark_segment::prefetch;
 use zerocopy::IntoBytes;
 
 use super::{DenseSegment, row::score, row_width};
-use crate::{Vectors, kernel::Kernel};
+use crate::{
+    Vectors,
+    kernel::{CARD_DIMS, CARD_GROUP, CardLine, CardWeights, Kernel, card_codes},
+};
 
-/// Wider rows have no cards. Reading such a row takes longer than finding it, and a copy would take much memory.
-const WIDTH: usize = 64;
-/// The lowest bit of each byte.
-const LOW_BITS: u64 = u64::MAX / 255;
 /// A card drops this many of a scale's lowest bits. The highest, its sign, is always clear.
 const DROPPED_SCALE_BITS: u32 = 15;
+/// Cards are loaded this many at a time, which the nearest cache holds.
+const BURST: usize = 256;
 
 /// The default is that of a row of zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Card {
-    pub codes: [u64; 7],
-    pub scale: u16,
+    codes: [u64; 7],
+    scale: u16,
 }
 
 impl Card {
-    /// How many cards [`CardQuery::bounds`] takes at most.
-    pub const BATCH: usize = 64;
-
-    /// Whether rows of this many dimensions have cards.
+    /// Whether rows of this many dimensions have cards. Reading a wider row takes longer than finding it, and a copy would take much memory.
     pub fn suits(dims: usize) -> bool {
-        row_width(dims) <= WIDTH
+        row_width(dims) <= CARD_DIMS
+    }
+}
+
+/// A cache line with a card, and the commit from which on that is right. Commits have 48 bits, as in files.
+///
+/// One thread may replace the card while others read it. It changes the commit first, and they read that last.
+#[derive(Default)]
+pub struct CardSlot(CardLine);
+
+impl CardSlot {
+    /// Only the thread that writes may rely on the card.
+    pub fn read(&self) -> (Card, u64) {
+        let last = self.0.last.load(Relaxed);
+        (
+            Card { codes: self.0.codes.each_ref().map(|codes| codes.load(Relaxed)), scale: last as u16 },
+            last >> u16::BITS,
+        )
     }
 
-    /// The coarse plane, with the lowest bit of each byte clear.
-    #[inline(always)]
-    fn plane(&self) -> [u64; 8] {
-        let mut plane = [0; 8];
-        for (place, codes) in self.codes.into_iter().enumerate() {
-            plane[place] = codes & !LOW_BITS;
-            plane[7] |= (codes & LOW_BITS) << (place + 1);
-        }
-        plane
+    pub fn write(&self, card: Card, from: u64) {
+        self.0.last.store(from << u16::BITS | u64::from(card.scale), Relaxed);
+        fence(Release);
+        self.0.codes.iter().zip(card.codes).for_each(|(own, codes)| own.store(codes, Relaxed));
     }
 }
 
@@ -50,7 +66,7 @@ impl DenseSegment {
         let mut plane = [0_u64; 8];
         plane.as_mut_bytes()[..self.width()].copy_from_slice(self.coarse_row(row));
         Card {
-            codes: std::array::from_fn(|place| plane[place] & !LOW_BITS | plane[7] >> (place + 1) & LOW_BITS),
+            codes: card_codes(plane.map(u64::from_le)),
             scale: (self.scale(row).to_bits() >> DROPPED_SCALE_BITS) as u16,
         }
     }
@@ -60,6 +76,7 @@ impl DenseSegment {
 pub struct CardQuery {
     kernel: Kernel,
     values: Vec<i16>,
+    weights: CardWeights,
     scale: f32,
     /// The most that the bits which a card lacks can add to its dot product, in the coarse plane's units.
     slack: i32,
@@ -68,41 +85,47 @@ pub struct CardQuery {
 impl CardQuery {
     /// The query must be narrow enough to [suit](Card::suits) a card.
     pub fn new(query: &Vectors) -> Self {
-        let (values, scale) = query.first(WIDTH);
+        let (values, scale) = query.first(CARD_DIMS);
         // A value is its card's, plus 0 or 256 for the dropped bit, plus a fine byte from -128 to 127.
         let most_added = |&value: &i16| i32::from(value) * if value > 0 { 256 + 127 } else { -128 };
         let slack = values.iter().map(most_added).sum::<i32>() / 256 + 1;
-        Self { kernel: Kernel::best(), values, scale, slack }
+        Self { kernel: Kernel::best(), weights: CardWeights::new(&values), values, scale, slack }
     }
 
-    /// Writes a number for each card that its row's score does not exceed.
-    pub fn bounds(&self, cards: &[Card], bounds: &mut [f32]) {
-        const ROWS: [u32; Card::BATCH] = {
-            let mut rows = [0; Card::BATCH];
-            let mut row = 0;
-            while row < Card::BATCH {
-                rows[row] = row as u32;
-                row += 1;
-            }
-            rows
-        };
-        self.kernel.run(
-            #[inline(always)]
-            || {
-                let mut planes = [[0; 8]; Card::BATCH];
-                planes.iter_mut().zip(cards).for_each(|(plane, card)| *plane = card.plane());
-                let dots = &mut [0; Card::BATCH][..cards.len()];
-                self.kernel.row_dots(&self.values, planes.as_bytes(), &ROWS[..cards.len()], dots);
-                for ((bound, dot), card) in bounds.iter_mut().zip(dots).zip(cards) {
-                    let dot = *dot + self.slack;
-                    // The row's scale lies between the card's and the next, and this takes the one that scores more.
-                    let scale =
-                        f32::from_bits((u32::from(card.scale) + u32::from(dot > 0)) << DROPPED_SCALE_BITS);
-                    // The score's own steps, on larger numbers, so rounding cannot put this below the score.
-                    *bound = dot as f32 * 256.0 * scale * self.scale;
-                }
-            },
-        )
+    /// Adds a number for each card that its row's score does not exceed at this commit. It is infinite if the card is too new.
+    pub fn bounds(&self, slots: &[&CardSlot], commit: u64, bounds: &mut Vec<f32>) {
+        let length = bounds.len() + slots.len();
+        bounds.reserve(slots.len() + CARD_GROUP);
+        for some in slots.chunks(BURST) {
+            some.iter().for_each(|&slot| prefetch(slot));
+            // Some processors drop most of a burst. The misses of a loop this short overlap, which the kernel's would not.
+            std::hint::black_box(some.iter().fold(0, |all, slot| all | slot.0.last.load(Relaxed)));
+            self.kernel.run(
+                #[inline(always)]
+                || {
+                    for group in some.chunks(CARD_GROUP) {
+                        let lines = std::array::from_fn(|place| &group[place.min(group.len() - 1)].0);
+                        bounds.extend(self.bounds_of(lines, commit));
+                    }
+                },
+            );
+        }
+        bounds.truncate(length);
+    }
+
+    #[inline(always)]
+    fn bounds_of(&self, lines: [&CardLine; CARD_GROUP], commit: u64) -> [f32; CARD_GROUP] {
+        let dots = self.kernel.card_dots(&self.weights, lines);
+        fence(Acquire);
+        let lasts = lines.map(|line| line.last.load(Relaxed));
+        std::array::from_fn(|place| {
+            let dot = 2 * dots[place] + self.slack;
+            // The row's scale lies between the card's and the next, and this takes the one that scores more.
+            let scale = (u32::from(lasts[place] as u16) + u32::from(dot > 0)) << DROPPED_SCALE_BITS;
+            // The score's own steps, on larger numbers, so rounding cannot put this below the score.
+            let bound = dot as f32 * 256.0 * f32::from_bits(scale) * self.scale;
+            if lasts[place] >> u16::BITS > commit { f32::INFINITY } else { bound }
+        })
     }
 
     /// The scores of these rows, with their cache misses overlapped.
@@ -150,9 +173,12 @@ mod tests {
     fn bounds_and_scores(rows: &[f32], query: &[f32]) -> Vec<(f32, f32)> {
         let segment = segment_of(rows, query.len());
         let query = CardQuery::new(&Vectors::quantize(query, query.len()).unwrap());
-        let cards = Vec::from_iter((0..segment.rows()).map(|row| segment.card(row)));
-        let mut bounds = vec![0.0; cards.len()];
-        query.bounds(&cards, &mut bounds);
+        let slots = Vec::from_iter((0..segment.rows()).map(|_| CardSlot::default()));
+        (0..).zip(&slots).for_each(|(row, slot)| slot.write(segment.card(row), 7));
+        let (slots, mut bounds) = (Vec::from_iter(&slots), Vec::new());
+        query.bounds(&slots, 6, &mut bounds);
+        assert_eq!(std::mem::take(&mut bounds), vec![f32::INFINITY; slots.len()]);
+        query.bounds(&slots, 7, &mut bounds);
         bounds.into_iter().zip(query.scores((0..segment.rows()).map(|row| (&segment, row)))).collect()
     }
 
@@ -179,11 +205,12 @@ mod tests {
     fn a_card_of_an_ordinary_row_comes_close() {
         let random = &mut StdRng::seed_from_u64(2);
         let mut unit = || {
-            let values = Vec::from_iter((0..WIDTH).map(|_| random.random::<f32>() - random.random::<f32>()));
+            let values =
+                Vec::from_iter((0..CARD_DIMS).map(|_| random.random::<f32>() - random.random::<f32>()));
             let length = crate::quantize::length(&values) as f32;
             Vec::from_iter(values.into_iter().map(|value| value / length))
         };
-        let rows = Vec::from_iter((0..Card::BATCH).flat_map(|_| unit()));
+        let rows = Vec::from_iter((0..150).flat_map(|_| unit()));
         assert!(bounds_and_scores(&rows, &unit()).iter().all(|(bound, score)| bound - score < 0.025));
     }
 }

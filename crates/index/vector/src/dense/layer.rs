@@ -102,6 +102,11 @@ impl<'a> Layer<'a> {
         self.codebook.is_some_and(Codebook::has_sketches)
     }
 
+    /// Whether a search may stop after the rounds so far.
+    pub fn is_past_opening(&self) -> bool {
+        self.scanned_cells >= stopping::opening_cells(self.levels.len(), self.search.has_conditions)
+    }
+
     pub fn scanned_cells(&self) -> usize {
         self.scanned_cells
     }

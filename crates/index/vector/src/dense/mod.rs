@@ -22,7 +22,7 @@ mod sketch;
 
 mod table;
 
-pub use card::{Card, CardQuery};
+pub use card::{Card, CardQuery, CardSlot};
 pub use collector::{DenseCollector, Shortcuts};
 pub use loose::LooseRow;
 pub use matching::{Matching, Part, Subset};

@@ -207,6 +207,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
                     self.hopeful.push(Hopeful {
                         at_most,
                         promise: f32::INFINITY,
+                        round: 0,
                         coarse_dot,
                         segment: place as u32,
                         row,

@@ -10,6 +10,8 @@ pub struct Hopeful {
     pub at_most: f32,
     /// What its sketch promised, under version 6.
     pub(super) promise: f32,
+    /// That of the entry.
+    pub(super) round: u8,
     pub(super) coarse_dot: i32,
     pub segment: u32,
     pub row: u32,

@@ -1,6 +1,7 @@
 //! The inner loops, each in plain Rust and in SIMD chosen at run time. All give the same bits.
 
 mod byte_set;
+mod cards;
 mod columns;
 mod nearest;
 mod portable;
@@ -18,6 +19,7 @@ mod x86_screen;
 use std::ops::Range;
 
 pub(crate) use byte_set::ByteSet;
+pub(crate) use cards::{CARD_DIMS, CARD_GROUP, CardLine, CardWeights, card_codes};
 pub(crate) use columns::{
     BLOCK_ENTRIES, BLOCK_GROUPS, ColumnBlock, ColumnQuery, GROUP_ENTRIES, Weighed, column_bytes,
     write_columns,

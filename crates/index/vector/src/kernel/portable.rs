@@ -28,7 +28,7 @@ pub fn screen(query: &SketchQuery, least: f32, planes: &[&[u8]], blocks: &Blocks
         }
         let estimate = dot as f32 * f32::from_le_bytes([0, 0, factor[0], factor[1]]);
         if estimate - bar >= least {
-            passed.push(Passed { segment, entry: row, lead: estimate - bar });
+            passed.push(Passed::new(segment, row, estimate - bar));
         }
     };
     for block in &blocks.runs {

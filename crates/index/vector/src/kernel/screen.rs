@@ -36,6 +36,15 @@ pub(crate) struct Passed {
     pub segment: u32,
     pub entry: u32,
     pub lead: f32,
+    /// Its [gains](super::Weighed), if it is from columns. Its lead may then be less, which its factor will show.
+    pub gains: u32,
+}
+
+impl Passed {
+    #[inline(always)]
+    pub fn new(segment: u32, entry: u32, lead: f32) -> Self {
+        Self { segment, entry, lead, gains: 0 }
+    }
 }
 
 /// Rows of any segments.
@@ -213,7 +222,7 @@ pub(super) fn drive(
         let bits = reached(estimates, [bar; BLOCK_ROWS]);
         if bits != 0 {
             for row in each_bit(bits & u32::MAX << (block.first - from)) {
-                passed.push(Passed { segment, entry: from + row, lead: estimates[row as usize] - bar });
+                passed.push(Passed::new(segment, from + row, estimates[row as usize] - bar));
             }
         }
     }
@@ -231,11 +240,7 @@ pub(super) fn drive(
         let estimates = of_list(rows.map(|row| start(block.segment, row)));
         for place in each_bit(reached(estimates, bars) & ((1 << block.count) - 1)).map(|place| place as usize)
         {
-            passed.push(Passed {
-                segment: block.segment,
-                entry: listed[place],
-                lead: estimates[place] - bars[place],
-            });
+            passed.push(Passed::new(block.segment, listed[place], estimates[place] - bars[place]));
         }
     }
 
@@ -251,7 +256,7 @@ pub(super) fn drive(
         let estimates = of_list(starts);
         for place in each_bit(reached(estimates, singles.map(|own| own.bar)) & ((1 << some.len()) - 1)) {
             let Block { segment, first, bar, .. } = singles[place as usize];
-            passed.push(Passed { segment, entry: first, lead: estimates[place as usize] - bar });
+            passed.push(Passed::new(segment, first, estimates[place as usize] - bar));
         }
     }
 }

@@ -51,6 +51,21 @@ proptest! {
     }
 
     #[test]
+    fn cards_give_the_dot_products_of_their_planes_upper_bits(seed: u64) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let query = values(random, CARD_DIMS, 4000);
+        let planes: [[u64; 8]; CARD_GROUP] = random.random();
+        let lines = planes.map(|plane| CardLine { codes: card_codes(plane).map(Into::into), last: random.random::<u64>().into() });
+        let expected = planes.map(|plane| {
+            let bytes = plane.into_iter().flat_map(u64::to_le_bytes);
+            bytes.zip(&query).map(|(byte, &value)| i32::from(byte as i8 >> 1) * i32::from(value)).sum::<i32>()
+        });
+        for kernel in kernels().into_iter().chain([PLAIN]) {
+            assert_eq!(kernel.card_dots(&CardWeights::new(&query), lines.each_ref()), expected, "{kernel:?}");
+        }
+    }
+
+    #[test]
     fn screens_agree(seed: u64, steps in prop_oneof![1_usize..=2, 1_usize..=64], count in 0_usize..300, is_of_signs: bool) {
         let random = &mut StdRng::seed_from_u64(seed);
         let values: Vec<i8> = bytes(random, (steps * SKETCH_DIMS) << usize::from(is_of_signs)).into_iter().map(|value| value as i8).collect();

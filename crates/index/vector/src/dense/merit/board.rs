@@ -52,14 +52,15 @@ impl Board {
         if self.gate() > f32::NEG_INFINITY { 0 } else { self.followed - self.leaders.len() }
     }
 
-    /// Takes an eligible row's mark, in place of an `earlier` and lesser one.
-    pub fn raise(&mut self, earlier: Option<Mark>, mark: Mark) {
+    /// Takes an eligible row's mark during this round, in place of an `earlier` one that ranks lower.
+    pub fn raise(&mut self, earlier: Option<Mark>, mark: Mark, round: u8) {
         if let Some(place) = earlier.and_then(|earlier| self.leaders.iter().position(|&own| own == earlier)) {
-            self.remove(place, mark.round);
+            self.remove(place, round);
         }
-        self.leaders.insert(self.leaders.partition_point(|other| other.merit >= mark.merit), mark);
+        let rank = mark.rank();
+        self.leaders.insert(self.leaders.partition_point(|other| other.rank() <= rank), mark);
         if self.leaders.len() > self.followed {
-            self.remove(self.followed, mark.round);
+            self.remove(self.followed, round);
         }
     }
 
@@ -82,8 +83,11 @@ pub(super) struct Boards {
     pub by_jury: [Board; JURIES],
     /// The jury of every row, if the partition has part of only one.
     pub only_jury: Option<u8>,
-    /// Where the entries now being read are.
+    /// The round that ends the opening. The boards know nothing of who led after earlier ones.
+    pub first_round: u8,
+    /// The last of the rounds that are being read.
     pub round: u8,
+    /// Where their entries are.
     pub home: Home,
 }
 
@@ -91,7 +95,7 @@ impl Boards {
     pub fn new(by_jury: [Board; JURIES]) -> Self {
         let mut present = (0..).zip(&by_jury).filter(|(_, board)| board.rounds.is_none());
         let only_jury = present.next().filter(|_| present.next().is_none()).map(|(jury, _)| jury);
-        Self { by_jury, only_jury, round: 0, home: Home::default() }
+        Self { by_jury, only_jury, first_round: 0, round: 0, home: Home::default() }
     }
 
     /// A row of less merit matters to none.
@@ -105,8 +109,8 @@ impl Boards {
         self.by_jury.iter().map(Board::lacking).sum()
     }
 
-    /// The mark of a row that is found now.
-    pub fn mark(&self, merit: f32) -> Mark {
-        Mark { merit, round: self.round, home: self.home, until: NEVER }
+    /// The mark of a row that is found now, by an entry of this round.
+    pub fn mark(&self, merit: f32, round: u8) -> Mark {
+        Mark { merit, round, home: self.home, until: NEVER }
     }
 }

@@ -23,16 +23,17 @@ use crate::{
         scorer::Scorer,
     },
     kernel::{Blocks, Passed},
+    ranks::{extend_passing, near_rank, retain_passing},
 };
 
 /// Entries that have passed wait until there are this many, or the round ends.
 const MOST_PASSED: usize = 1024;
 /// The best so many go first, since they mostly raise the gate past some of the rest.
-const FIRST_PASSED: usize = 128;
+const FIRST_PASSED: usize = 256;
 /// Coarse planes are asked for about this many bytes at a time.
 const ASKED_BYTES: usize = 16 << 10;
 /// Until there is a gate, entries go in batches of this many times the rows that are lacking.
-const FIRST_TIMES: usize = 4;
+const FIRST_TIMES: usize = 7;
 const USUAL_ROWS: usize = 384;
 
 /// An entry's row.
@@ -41,28 +42,39 @@ pub struct Entrant {
     pub segment: u32,
     pub row: u32,
     pub lead: f32,
+    pub round: u8,
 }
 
 /// Where entries came from.
 pub trait Source {
-    /// For each entry, a number that its row's score does not exceed, if that is much quicker to get than the row.
-    fn bounds(&mut self, _passed: &[Passed]) -> Option<&[f32]> {
-        None
+    /// Adds the entries whose rows may reach the gate, each with the most merit that it may give. It returns false, and adds none,
+    /// unless it can bound rows' scores far sooner than it finds the rows.
+    fn bound(
+        &mut self,
+        _passed: &[Passed],
+        _gate: f32,
+        _promises: &Promises,
+        _bounded: &mut Vec<(f32, Passed)>,
+    ) -> bool {
+        false
     }
 
-    /// Adds the rows of these entries. It may leave out those that are dead, or that it has given with as much of a lead in this pass.
-    fn find_rows(&mut self, passed: &[Passed], entrants: &mut Vec<Entrant>);
+    /// Adds the rows of these entries. It may leave out those that are dead or have less of a lead than `least`, or that it has given
+    /// with as much of a lead and as early a round.
+    fn find_rows(&mut self, passed: &[Passed], least: f32, promises: &Promises, entrants: &mut Vec<Entrant>);
 }
 
-struct Segments<'a>(&'a [&'a DenseSegment]);
+/// With the round that is being read.
+struct Segments<'a>(&'a [&'a DenseSegment], u8);
 
 impl Source for Segments<'_> {
-    fn find_rows(&mut self, passed: &[Passed], entrants: &mut Vec<Entrant>) {
+    fn find_rows(&mut self, passed: &[Passed], _: f32, _: &Promises, entrants: &mut Vec<Entrant>) {
         passed.iter().for_each(|own| self.0[own.segment as usize].prefetch_owner(own.entry));
-        entrants.extend(passed.iter().map(|&Passed { segment, entry, lead }| Entrant {
+        entrants.extend(passed.iter().map(|&Passed { segment, entry, lead, .. }| Entrant {
             segment,
             row: self.0[segment as usize].row_of(entry),
             lead,
+            round: self.1,
         }));
     }
 }
@@ -89,13 +101,20 @@ enum Met {
     Passed { jury: u8, score: f32, first: (u8, f32), best: Mark },
 }
 
+impl Mark {
+    #[inline]
+    fn is_bettered_by(&self, merit: f32, round: u8) -> bool {
+        merit > self.merit || merit == self.merit && round < self.round
+    }
+}
+
 pub struct Contest<'a, C> {
     pub collector: &'a mut C,
     pub(super) boards: Boards,
     /// Whether the entries now being read have any. If not, they promise everything.
     pub has_sketches: bool,
-    /// A guess of the gate after the first round. It changes no outcome.
-    pub likely_gate: f32,
+    /// The round of the entries that come from the segments.
+    pub segments_round: u8,
     pub promises: Promises,
     pub scorer: Scorer,
     segments: &'a [&'a DenseSegment],
@@ -126,7 +145,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             collector,
             boards: Boards::new(std::array::from_fn(|_| Board::absent())),
             has_sketches: true,
-            likely_gate: f32::NEG_INFINITY,
+            segments_round: 0,
             promises: Promises::new(&scorer, search.has_conditions),
             scorer,
             segments,
@@ -178,6 +197,11 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         self.boards.gate()
     }
 
+    /// About how many more eligible rows it takes to have a gate.
+    pub fn lacking(&self) -> usize {
+        self.boards.lacking()
+    }
+
     /// Nor does an entry with less of a lead.
     pub fn least_lead(&self) -> f32 {
         self.promises.least_lead(self.gate())
@@ -186,7 +210,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
     /// Deals with the segments' entries that wait.
     pub fn finish(&mut self) -> Result<(), Stopped> {
         let mut passed = std::mem::take(&mut self.passed);
-        self.enter(&mut passed, &mut Segments(self.segments))?;
+        self.enter(&mut passed, &mut Segments(self.segments, self.segments_round))?;
         self.passed = passed;
         Ok(())
     }
@@ -198,39 +222,37 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         } else {
             FIRST_PASSED
         };
-        while !passed.is_empty() {
-            let first = if 2 * passed.len() > 3 * batch { passed.len() - batch } else { 0 };
-            if first > 0 {
-                passed.select_nth_unstable_by(first, |a, b| a.lead.total_cmp(&b.lead));
-            }
-            for some in passed[first..].chunks(2 * MOST_PASSED) {
-                self.enter_by_bounds(some, source)?;
-                self.collector.check()?;
-            }
-            passed.truncate(first);
+        let mut best = Vec::new();
+        while 2 * passed.len() > 3 * batch {
+            let pivot = near_rank(passed, batch, |own| own.lead);
+            best.clear();
+            extend_passing(&mut best, passed.iter().map(|&own| (own, own.lead >= pivot)));
+            self.enter_all(&best, source)?;
             let least = self.least_lead();
-            passed.retain(|own| own.lead >= least);
+            retain_passing(passed, |own| (least <= own.lead) & (own.lead < pivot));
             // In a crowd, choosing the best few again and again would be a waste.
             batch *= 4;
         }
+        self.enter_all(passed, source)?;
+        passed.clear();
         Ok(())
+    }
+
+    fn enter_all(&mut self, passed: &[Passed], source: &mut impl Source) -> Result<(), Stopped> {
+        passed.chunks(2 * MOST_PASSED).try_for_each(|some| {
+            self.enter_by_bounds(some, source)?;
+            self.collector.check()
+        })
     }
 
     /// Finds the rows in the order of the source's bounds, if it has any, and only while those reach the gate.
     fn enter_by_bounds(&mut self, passed: &[Passed], source: &mut impl Source) -> Result<(), Stopped> {
-        let Some(bounds) = source.bounds(passed) else {
+        let mut bounded = Vec::new();
+        if !source.bound(passed, self.gate(), &self.promises, &mut bounded) {
             self.sift(passed, source);
             return self.settle();
-        };
-        let gate = self.gate();
-        let mut bounded = Vec::with_capacity(passed.len().min(USUAL_ROWS));
-        let hopeful = bounds.iter().zip(passed).filter(|&(&bound, _)| bound >= gate);
-        bounded.extend(hopeful.map(|(&bound, &own)| match self.promises.promise(own.lead) {
-            promise if promise < bound => (promise, own),
-            // The row's merit will be its score, so its other entry has nothing to add.
-            _ => (bound, Passed { lead: f32::INFINITY, ..own }),
-        }));
-        let mut batch = SETTLE_ROWS.max(self.boards.lacking() * 5 / 4);
+        }
+        let mut batch = SETTLE_ROWS.max(self.boards.lacking() * 2);
         while !bounded.is_empty() {
             let first = if 2 * bounded.len() > 3 * batch { bounded.len() - batch } else { 0 };
             if first > 0 {
@@ -239,7 +261,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             self.sift(&Vec::from_iter(bounded.drain(first..).map(|(_, own)| own)), source);
             self.settle()?;
             let gate = self.gate();
-            bounded.retain(|&(merit_at_most, _)| merit_at_most >= gate);
+            retain_passing(&mut bounded, |&(merit_at_most, _)| merit_at_most >= gate);
             batch += batch / 2;
         }
         Ok(())
@@ -250,7 +272,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let gate = self.gate();
         let Self { segments, scorer, entrants, hopeful, .. } = self;
         entrants.clear();
-        source.find_rows(passed, entrants);
+        source.find_rows(passed, self.promises.least_lead(gate), &self.promises, entrants);
         if self.gone.iter().any(Option::is_some) {
             let gone = &self.gone;
             entrants.retain(|it| {
@@ -263,7 +285,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
                 rows.clone().map(|(segment, row)| segment.scales().as_ptr().wrapping_add(row as usize)),
             );
             DenseSegment::prefetch_rows(rows, |segment| &segment.coarse);
-            for &Entrant { segment, row, lead } in some {
+            for &Entrant { segment, row, lead, round } in some {
                 let own = segments[segment as usize];
                 let coarse_dot = scorer.dot(own.coarse_row(row));
                 let at_most = scorer.at_most(coarse_dot, own.scale(row));
@@ -271,6 +293,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
                     hopeful.push(Hopeful {
                         at_most,
                         promise: self.promises.promise(lead),
+                        round,
                         coarse_dot,
                         segment,
                         row,
@@ -337,43 +360,45 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         self.uncounted_tests += count;
     }
 
-    /// Whether an entry gives its row more merit than it has.
+    /// Whether an entry gives its row more merit than it has, or as much in an earlier round.
     #[inline]
     fn is_news(&self, hopeful: &Hopeful, score: f32) -> bool {
         self.met.get(&(hopeful.segment, hopeful.row)).is_none_or(|met| match met {
             Met::Failed => false,
-            Met::Passed { best, .. } => score.min(hopeful.promise) > best.merit,
+            Met::Passed { best, .. } => best.is_bettered_by(score.min(hopeful.promise), hopeful.round),
         })
     }
 
     fn admit(&mut self, hopeful: &Hopeful, score: f32) {
-        let &Hopeful { segment, row, promise, .. } = hopeful;
+        let &Hopeful { segment, row, promise, round, .. } = hopeful;
         let is_sound = promise >= score;
         let merit = if is_sound { score } else { promise };
         let jury = self
             .boards
             .only_jury
             .unwrap_or_else(|| jury::of_slot(self.collector.slot(segment as usize, row)));
-        let mark = self.boards.mark(merit);
+        let mark = self.boards.mark(merit, round);
         let board = &mut self.boards.by_jury[usize::from(jury)];
         if board.rounds.is_some() || merit < board.gate() {
             return;
         }
         let met = self.met.entry((segment, row)).or_insert(Met::Failed);
         let (first, earlier) = match *met {
-            Met::Passed { best, .. } if best.merit >= merit => return,
+            Met::Passed { best, .. } if !best.is_bettered_by(merit, round) => return,
             Met::Passed { first, best, .. } => (first, Some(best)),
             Met::Failed => ((mark.round, merit), None),
         };
         let segment = segment as usize;
-        let is_offered = is_sound && self.scores.contains(&score) && score >= self.collector.threshold();
+        let is_new = earlier.is_none_or(|earlier| earlier.merit < merit);
+        let is_offered =
+            is_new && is_sound && self.scores.contains(&score) && score >= self.collector.threshold();
         let is_surely_eligible = is_offered && self.collector.offer(segment, Scored { row, score });
         *met = Met::Passed { jury, score, first, best: mark };
         if !is_surely_eligible && !self.collector.counts(segment, row) {
             self.outcomes.1 += 1;
         } else {
             self.outcomes.0 += 1;
-            board.raise(earlier, mark);
+            board.raise(earlier, mark, self.boards.round);
         }
     }
 }
@@ -391,7 +416,7 @@ impl<'a, C: DenseCollector> Sink<'a> for Contest<'a, C> {
                 self.sketches.get_or_insert_with(|| Sketches::new(self.segments, query.is_of_signs));
             sketches.screen(query, least, blocks, &mut self.passed);
         } else {
-            let pass = |segment| move |entry| Passed { segment, entry, lead: f32::INFINITY };
+            let pass = |segment| move |entry| Passed::new(segment, entry, f32::INFINITY);
             for run in &blocks.runs {
                 self.passed.extend((run.first..run.first + run.count).map(pass(run.segment)));
             }

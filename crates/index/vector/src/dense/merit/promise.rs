@@ -68,6 +68,12 @@ impl Promises {
         self.query.offset = self.offsets[usize::from(is_wide)];
     }
 
+    /// An entry's gains in columns and this, times its factor, make its estimate.
+    #[inline(always)]
+    pub fn columns_offset(&self) -> i32 {
+        self.columns.as_ref().map_or(0, |columns| columns.base) + self.query.offset
+    }
+
     /// The bar of cells whose centres score this much at most. With no such bound, every promise is infinite.
     pub fn bar(&self, centres: Option<f64>) -> f32 {
         centres.map_or(f32::NEG_INFINITY, |score| (-score / self.unit) as f32)

@@ -12,6 +12,7 @@
 //!
 //! A [`TableWriter`] changes the table in numbered **steps**, and a clone of the table is unaffected by later ones.
 
+mod parts;
 mod pool;
 mod reader;
 mod records;
@@ -21,9 +22,10 @@ mod writer;
 
 use std::sync::Arc;
 
+pub use parts::RowLocator;
 use pool::{Pool, Pooled};
-pub(super) use reader::TableReader;
-pub use reader::{RowLocator, TableView, TagFilter};
+pub(super) use reader::{Group, TableReader};
+pub use reader::{TableView, TagFilter};
 use records::{Packing, Records};
 use sorted::Sorted;
 use tail::Tail;

@@ -2,14 +2,14 @@
 //!
 //! Each step misses the cache, so it is taken for many cells before the next is taken for any.
 
-use std::{collections::HashMap, ops::Range};
+use std::ops::Range;
 
-use foldhash::fast::FixedState;
 use tidemark_segment::{Stopped, prefetch, prefetch_all};
 
 use super::{
-    ANY_TAG, Cell, CellTable, Records, RowId, Shelf, Sorted, Tail, factor,
-    sorted::{BY_FACTOR, WINDOW},
+    ANY_TAG, Cell, CellTable, Records, Shelf, Sorted, Tail, factor,
+    parts::{Part, Parts, RowLocator},
+    sorted::{BY_FACTOR, Factors, WINDOW},
     tail::LINE_ENTRIES,
 };
 use crate::{
@@ -17,9 +17,13 @@ use crate::{
     dense::{
         Place,
         directory::CellSet,
-        merit::{Contest, Entrant, Promises, Source},
+        merit::{Contest, Promises},
     },
-    kernel::{BLOCK_ENTRIES, BLOCK_ROWS, Block, Blocks, ByteSet, ColumnBlock, Kernel, Passed, Weighed},
+    kernel::{
+        BLOCK_ENTRIES, BLOCK_GROUPS, BLOCK_ROWS, Block, Blocks, ByteSet, ColumnBlock, GROUP_ENTRIES, Kernel,
+        Passed, Weighed,
+    },
+    near_rank,
 };
 
 /// Cells are read this many at a time: about 50 µs of work.
@@ -28,19 +32,10 @@ const BATCH_CELLS: usize = 96;
 const MOST_PASSED: usize = 512;
 /// A cell of which more entries pass has a crowd. The segments have a crowd's rows side by side, and know which are sealed.
 const CROWD: usize = 8192;
-/// Fewer entries are sooner read once, with no gate, than twice.
-const LEAST_PRIMED: usize = 1024;
+/// The entries that reach a gate are seldom more than this many times the rows that make it.
+const PASSED_A_LEADER: f32 = 24.0;
 /// The processor follows a longer range of tags by itself.
 const MOST_ASKED_TAGS: usize = 256;
-
-/// Finds rows among the segments that are being searched.
-pub trait RowLocator {
-    /// For each id, adds a number that its row's score does not exceed, if that row is visible. It may add none at all.
-    fn bounds(&self, _ids: &[RowId], _bounds: &mut Vec<f32>) {}
-
-    /// Gives `rows` each id's place among them, its segment's place and its row there. It may skip those that are not visible.
-    fn locate(&self, ids: &[RowId], rows: &mut dyn FnMut(usize, u32, u32));
-}
 
 /// The entries that may pass a filter.
 pub struct TagFilter {
@@ -78,50 +73,19 @@ pub struct TableView<'a> {
     pub locator: &'a dyn RowLocator,
 }
 
+/// Cells of one level.
+pub struct Group<'c> {
+    pub cells: &'c CellSet,
+    pub bar: f32,
+    pub round: u8,
+}
+
 #[derive(Clone, Copy)]
 struct Probed<'a> {
     cell: &'a Cell,
-    tail_length: usize,
+    tail_length: u32,
     bar: f32,
-}
-
-/// The records of the **parts** that are being read. An entry that passes has its part in the place of a segment.
-struct Parts<'a> {
-    records: Vec<Records<'a>>,
-    ids: Vec<RowId>,
-    bounds: Vec<f32>,
-    /// The greatest lead with which each row has been found in this pass. Both entries of most good rows pass.
-    found: HashMap<RowId, f32, FixedState>,
-    /// That of each of `ids`, while their rows are found.
-    leads: Vec<f32>,
-    locator: &'a dyn RowLocator,
-}
-
-impl Source for Parts<'_> {
-    fn bounds(&mut self, passed: &[Passed]) -> Option<&[f32]> {
-        self.ids.clear();
-        self.ids.extend(passed.iter().map(|own| self.records[own.segment as usize].id(own.entry)));
-        self.bounds.clear();
-        self.locator.bounds(&self.ids, &mut self.bounds);
-        Some(&self.bounds[..]).filter(|bounds| !bounds.is_empty())
-    }
-
-    fn find_rows(&mut self, passed: &[Passed], entrants: &mut Vec<Entrant>) {
-        self.ids.clear();
-        self.leads.clear();
-        for &Passed { segment, entry, lead } in passed {
-            let id = self.records[segment as usize].id(entry);
-            let greatest = self.found.entry(id).or_insert(f32::NAN);
-            if greatest.is_nan() || lead > *greatest {
-                *greatest = lead;
-                self.ids.push(id);
-                self.leads.push(lead);
-            }
-        }
-        self.locator.locate(&self.ids, &mut |place, segment, row| {
-            entrants.push(Entrant { segment, row, lead: self.leads[place] })
-        });
-    }
+    round: u8,
 }
 
 pub struct TableReader<'a> {
@@ -130,14 +94,14 @@ pub struct TableReader<'a> {
     filter: Option<TagFilter>,
     kernel: Kernel,
     parts: Parts<'a>,
-    /// By part: its sketches, if it is read by rows, and its bar.
+    /// By part: its sketches, if it is read by rows.
     sketches: Vec<&'a [u8]>,
-    bars: Vec<f32>,
-    probed: Vec<Probed<'a>>,
     /// Entries whose other tags have yet to be tested: their part, those tags and their places.
     untested: Vec<(u32, &'a [u8], Range<u32>)>,
     blocks: Blocks,
     columns: Vec<ColumnBlock<'a>>,
+    /// By block of columns, whose place here is its [name](ColumnBlock::part).
+    factors: Vec<(&'a Factors, u32)>,
     weighed: Vec<Weighed>,
     passed: Vec<Passed>,
 }
@@ -152,27 +116,19 @@ impl<'a> TableReader<'a> {
             step,
             filter,
             kernel: Kernel::best(),
-            parts: Parts {
-                records: Vec::with_capacity(16 * BATCH_CELLS),
-                ids: Vec::with_capacity(MOST_PASSED),
-                bounds: Vec::with_capacity(MOST_PASSED),
-                found: HashMap::with_capacity_and_hasher(MOST_PASSED * 3 / 4, FixedState::default()),
-                leads: Vec::with_capacity(MOST_PASSED),
-                locator,
-            },
+            parts: Parts::new(locator),
             sketches: Vec::with_capacity(16 * BATCH_CELLS),
-            bars: Vec::with_capacity(16 * BATCH_CELLS),
-            probed: Vec::with_capacity(BATCH_CELLS),
             untested: Vec::new(),
             blocks,
             columns: Vec::new(),
+            factors: Vec::new(),
             weighed: Vec::new(),
             passed: Vec::with_capacity(CROWD / 2),
         }
     }
 
     pub fn begin_pass(&mut self) {
-        self.parts.found.clear();
+        self.parts.begin_pass();
     }
 
     /// Enters the strays. Returns false, having entered none, if they are a crowd.
@@ -181,68 +137,94 @@ impl<'a> TableReader<'a> {
         bar: f32,
         contest: &mut Contest<'_, impl DenseCollector>,
     ) -> Result<bool, Stopped> {
-        let cells = [(&[Place::STRAY.cell()][..], bar)];
-        Ok(self.cells(Place::STRAY.generation(), cells.into_iter(), contest)?.is_empty())
+        let cells = [Place::STRAY.cell()];
+        let groups = [()].into_iter().map(|()| Group { cells: &cells, bar, round: 0 });
+        Ok(self.cells(Place::STRAY.generation(), groups, contest)?.is_empty())
     }
 
-    /// Enters the entries of some groups of cells, each of which has its bar. Returns the cells that it has left out for their
-    /// crowds, each with the number of its group.
+    /// Enters the entries of some groups of cells. Returns the cells that it has left out for their crowds, each with the number of
+    /// its group.
     pub fn cells<'c>(
         &mut self,
         generation: Generation,
-        groups: impl Iterator<Item = (&'c CellSet, f32)> + Clone,
+        groups: impl Iterator<Item = Group<'c>> + Clone,
         contest: &mut Contest<'_, impl DenseCollector>,
     ) -> Result<Vec<(u16, usize)>, Stopped> {
-        let mut crowded = Vec::new();
-        let Some(shelf) = self.table.shelf(generation) else { return Ok(crowded) };
-        let mut later = groups.clone().flat_map(|(cells, _)| cells);
+        let Some(shelf) = self.table.shelf(generation) else { return Ok(Vec::new()) };
+        let mut later = groups.clone().flat_map(|group| group.cells);
+        let (mut usual, mut large) = (Vec::with_capacity(later.clone().count()), Vec::new());
         later.by_ref().take(BATCH_CELLS / 2).for_each(|&cell| ask_for(shelf, cell));
-        for (group, (cells, bar)) in groups.enumerate() {
+        for (group, Group { cells, bar, round }) in groups.enumerate() {
             for &number in cells {
                 later.next().inspect(|&&cell| ask_for(shelf, cell));
                 let Some(cell) = shelf.cell(number) else { continue };
                 let probed =
-                    Probed { cell, tail_length: shelf.tail_lengths[usize::from(number)] as usize, bar };
+                    Probed { cell, tail_length: shelf.tail_lengths[usize::from(number)], bar, round };
                 if self.may_be_crowded(probed) {
-                    crowded.extend((!self.read_alone(probed, contest)?).then_some((number, group)));
-                    continue;
-                }
-                self.probed.push(probed);
-                if self.probed.len() >= BATCH_CELLS {
-                    self.read(contest, usize::MAX);
-                    contest.collector.check()?;
-                    if self.passed.len() >= MOST_PASSED {
-                        self.enter(contest)?;
-                    }
+                    large.push((probed, (number, group)));
+                } else {
+                    usual.push(probed);
                 }
             }
         }
-        self.prime(contest)?;
-        self.read(contest, usize::MAX);
-        self.enter(contest).map(|()| crowded)
+        if contest.lacking() > 0 {
+            self.read_by_guesses(&usual, contest)?;
+        } else {
+            for batch in usual.chunks(BATCH_CELLS) {
+                self.read(batch, contest.least_lead(), &contest.promises, usize::MAX);
+                self.enter_if_over(MOST_PASSED, contest)?;
+            }
+        }
+        self.enter(contest)?;
+        let mut crowded = Vec::new();
+        for (probed, place) in large {
+            self.read(&[probed], contest.least_lead(), &contest.promises, CROWD);
+            if self.passed.len() > CROWD {
+                self.passed.clear();
+                crowded.push(place);
+            }
+            self.enter(contest)?;
+        }
+        Ok(crowded)
     }
 
-    /// Until there is a gate, every entry passes. So the batch's likeliest go ahead to make one, and it is then read again.
-    fn prime(&mut self, contest: &mut Contest<'_, impl DenseCollector>) -> Result<(), Stopped> {
-        let entries: usize = self.probed.iter().map(|it| it.cell.sorted.count()).sum();
-        let likely = std::mem::replace(&mut contest.likely_gate, f32::NEG_INFINITY);
-        if self.filter.is_some() || entries < LEAST_PRIMED || likely <= contest.gate() {
-            return Ok(());
+    /// Until there is a gate, every entry would pass. So each batch is screened by a guess from the entries before it, and all
+    /// that pass enter together. A batch whose guess proves too high is read again, for the entries below that.
+    fn read_by_guesses(
+        &mut self,
+        cells: &[Probed<'a>],
+        contest: &mut Contest<'_, impl DenseCollector>,
+    ) -> Result<(), Stopped> {
+        let wanted = PASSED_A_LEADER * contest.lacking() as f32;
+        let mut guesses = Vec::new();
+        let mut start = 0;
+        while start < cells.len() {
+            let batch = &cells[start..cells.len().min(start + (2 * start).clamp(1, BATCH_CELLS))];
+            // The first cells have more than their share of the best.
+            let rank = wanted * (start as f32 / cells.len() as f32).sqrt();
+            let guess = near_rank(&self.passed, rank as usize, |own| own.lead).max(contest.least_lead());
+            self.read(batch, guess, &contest.promises, usize::MAX);
+            self.enter_if_over(CROWD, contest)?;
+            guesses.push((batch, guess));
+            start += batch.len();
         }
-        let probed = self.probed.clone();
-        let least = contest.promises.least_lead(likely);
-        self.read_from(least, &contest.promises, usize::MAX);
         self.enter(contest)?;
-        self.probed = probed;
-        self.read(contest, usize::MAX);
-        self.passed.retain(|own| own.lead < least);
+        for (batch, guess) in guesses {
+            if contest.least_lead() < guess {
+                self.read(batch, contest.least_lead(), &contest.promises, usize::MAX);
+                self.passed.retain(|own| own.lead < guess);
+                contest.collector.check()?;
+                self.enter(contest)?;
+            }
+        }
         Ok(())
     }
 
     #[inline(always)]
     fn may_be_crowded(&self, Probed { cell, tail_length, .. }: Probed<'_>) -> bool {
         let retired = || self.retired(cell).map(|(_, count)| count).sum::<usize>();
-        cell.sorted.count() + tail_length + if cell.retired_at > self.step { retired() } else { 0 } > CROWD
+        let retired = if cell.retired_at > self.step { retired() } else { 0 };
+        cell.sorted.count() + tail_length as usize + retired > CROWD
     }
 
     fn retired<'c>(&self, cell: &'c Cell) -> impl Iterator<Item = (&'c Tail, usize)> + use<'c> {
@@ -251,34 +233,25 @@ impl<'a> TableReader<'a> {
         batches.take_while(move |batch| batch.step > step).map(|batch| (&batch.entries, batch.count as usize))
     }
 
-    /// Says whether the cell had no crowd, and was read.
-    fn read_alone(
+    fn enter_if_over(
         &mut self,
-        probed: Probed<'a>,
+        most: usize,
         contest: &mut Contest<'_, impl DenseCollector>,
-    ) -> Result<bool, Stopped> {
-        self.read(contest, usize::MAX);
-        self.enter(contest)?;
-        self.probed.push(probed);
-        self.read(contest, CROWD);
-        let is_read = self.passed.len() <= CROWD;
-        if !is_read {
-            self.passed.clear();
-        }
-        self.enter(contest).map(|()| is_read)
+    ) -> Result<(), Stopped> {
+        contest.collector.check()?;
+        if self.passed.len() > most { self.enter(contest) } else { Ok(()) }
     }
 
     fn enter(&mut self, contest: &mut Contest<'_, impl DenseCollector>) -> Result<(), Stopped> {
         contest.enter(&mut self.passed, &mut self.parts)?;
-        self.parts.records.clear();
+        self.parts.all.clear();
         self.sketches.clear();
-        self.bars.clear();
         Ok(())
     }
 
     /// Asks for what is read first of the batch's cells. Each is in a page of its own, so they go in bursts.
-    fn ask_for_heads(&self) {
-        let sorted = self.probed.iter().map(|probed| &probed.cell.sorted).filter(|sorted| sorted.count() > 0);
+    fn ask_for_heads(&self, batch: &[Probed<'_>]) {
+        let sorted = batch.iter().map(|probed| &probed.cell.sorted).filter(|sorted| sorted.count() > 0);
         let Some(filter) = &self.filter else {
             prefetch_all(
                 sorted.clone().filter_map(|sorted| sorted.factors().first()).map(std::ptr::from_ref),
@@ -288,7 +261,7 @@ impl<'a> TableReader<'a> {
                 .for_each(|it| prefetch(it));
         };
         let starts = sorted.map(|sorted| sorted.starts(filter.leading));
-        let tails = self.probed.iter().filter(|probed| probed.tail_length > 0);
+        let tails = batch.iter().filter(|probed| probed.tail_length > 0);
         prefetch_all(tails.clone().map(|probed| probed.cell.tail.start()));
         for range in &filter.ranges {
             prefetch_all(starts.clone().map(|starts| &raw const starts[range.start]));
@@ -297,7 +270,7 @@ impl<'a> TableReader<'a> {
                 prefetch_all(starts.clone().map(|starts| &raw const starts[range.end]));
             }
         }
-        tails.for_each(|probed| probed.cell.tail.prefetch_tags(probed.tail_length));
+        tails.for_each(|probed| probed.cell.tail.prefetch_tags(probed.tail_length as usize));
     }
 
     /// Asks for the first sketch of each part, so that the kernel need not wait for their pages one by one.
@@ -313,60 +286,49 @@ impl<'a> TableReader<'a> {
     }
 
     /// Adds the batch's entries that pass to `passed`. It may give up once those are more than `most`.
-    fn read(&mut self, contest: &Contest<'_, impl DenseCollector>, most: usize) {
-        self.read_from(contest.least_lead(), &contest.promises, most);
-    }
-
-    fn read_from(&mut self, least: f32, promises: &Promises, most: usize) {
-        self.ask_for_heads();
-        let mut probed = std::mem::take(&mut self.probed);
+    fn read(&mut self, batch: &[Probed<'a>], least: f32, promises: &Promises, most: usize) {
+        self.ask_for_heads(batch);
         self.kernel.run(
             #[inline(always)]
             || {
-                for &Probed { cell, tail_length, bar } in &probed {
-                    self.list_sorted(&cell.sorted, bar, promises, least);
-                    self.list_tail(&cell.tail, tail_length, bar);
+                for probed @ &Probed { cell, tail_length, .. } in batch {
+                    self.list_sorted(probed, promises, least);
+                    self.list_tail(&cell.tail, tail_length as usize, probed);
                     if cell.retired_at > self.step {
-                        self.retired(cell).for_each(|(tail, count)| self.list_tail(tail, count, bar));
+                        self.retired(cell).for_each(|(tail, count)| self.list_tail(tail, count, probed));
                     }
                 }
                 self.test_others();
             },
         );
-        probed.clear();
-        self.probed = probed;
 
-        let first = self.passed.len();
         self.ask_for_sketches();
         self.kernel.screen(&promises.query, least, (&self.sketches, &self.blocks), &mut self.passed);
         self.blocks.clear();
-        self.passed[first..]
-            .iter()
-            .for_each(|own| self.parts.records[own.segment as usize].prefetch(own.entry));
-        self.weigh_columns(promises, least, most);
+        self.weigh_columns(promises, most);
     }
 
     #[inline(always)]
-    fn add_part(&mut self, sketches: &'a [u8], records: Records<'a>, bar: f32) -> u32 {
-        self.parts.records.push(records);
+    fn add_part(&mut self, sketches: &'a [u8], records: Records<'a>, probed: &Probed<'_>) -> u32 {
+        self.parts.all.push(Part { records, bar: probed.bar, round: probed.round });
         self.sketches.push(sketches);
-        self.bars.push(bar);
-        self.bars.len() as u32 - 1
+        self.sketches.len() as u32 - 1
     }
 
     #[inline(always)]
-    fn list_sorted(&mut self, sorted: &'a Sorted, bar: f32, promises: &Promises, least: f32) {
+    fn list_sorted(&mut self, probed: &Probed<'a>, promises: &Promises, least: f32) {
+        let (sorted, bar) = (&probed.cell.sorted, probed.bar);
         if sorted.count() == 0 {
             return;
         }
         let Some(leading) = self.filter.as_ref().map(|filter| filter.leading) else {
             if sorted.factors().is_empty() {
-                let part = self.add_part(sorted.sketches(0), sorted.records(0), bar);
+                let part = self.add_part(sorted.sketches(0), sorted.records(0), probed);
                 return self.blocks.add_entries(part, bar, 0..sorted.count() as u32);
             }
-            return self.list_columns(sorted, bar, promises, least);
+            return self.list_columns(probed, promises, least);
         };
-        let part = self.add_part(sorted.sketches(leading), sorted.records(leading), bar);
+        let part = self.add_part(sorted.sketches(leading), sorted.records(leading), probed);
         let filter = self.filter.as_ref().expect("it was there above");
         let starts = sorted.starts(leading);
         for range in &filter.ranges {
@@ -391,16 +353,22 @@ impl<'a> TableReader<'a> {
                 let window = others[first as usize..].first_chunk().expect("a window follows every entry");
                 let wanted = u32::MAX >> (first + WINDOW as u32).saturating_sub(entries.end);
                 let bits = self.kernel.members(&filter.sets[1 - filter.leading], window) & wanted;
-                self.blocks
-                    .add_bits(Block { segment: part, first, count: 1, bar: self.bars[part as usize] }, bits);
+                self.blocks.add_bits(
+                    Block { segment: part, first, count: 1, bar: self.parts.all[part as usize].bar },
+                    bits,
+                );
             }
         }
     }
 
     #[inline(always)]
-    fn list_tail(&mut self, tail: &'a Tail, count: usize, bar: f32) {
+    fn list_tail(&mut self, tail: &'a Tail, count: usize, probed: &Probed<'_>) {
+        if count == 0 {
+            return;
+        }
+        let bar = probed.bar;
         let (sketches, records) = tail.first(count);
-        let part = self.add_part(sketches, records, bar);
+        let part = self.add_part(sketches, records, probed);
         let Some(filter) = &self.filter else { return self.blocks.add_entries(part, bar, 0..count as u32) };
         for first in (0..count).step_by(LINE_ENTRIES) {
             let tags = tail.tags(first / LINE_ENTRIES);
@@ -412,54 +380,61 @@ impl<'a> TableReader<'a> {
     }
 
     #[inline(always)]
-    fn list_columns(&mut self, sorted: &'a Sorted, bar: f32, promises: &Promises, least: f32) {
-        let base = promises.columns.as_ref().expect("a search with conditions has a filter").base;
-        let part = self.add_part(&[], sorted.records(BY_FACTOR), bar);
+    fn list_columns(&mut self, probed: &Probed<'a>, promises: &Promises, least: f32) {
+        let (sorted, bar) = (&probed.cell.sorted, probed.bar);
+        let part = self.add_part(&[], sorted.records(BY_FACTOR), probed);
         // An estimate must reach this. The slack is for the roundings of a lead, and of the limits.
         let need = least + bar - 1e-6 * (least.abs() + bar.abs());
-        let offset = (base + promises.query.offset + 1) as f32;
+        let offset = (promises.columns_offset() + 1) as f32;
         for (block, factors) in sorted.factors().iter().enumerate() {
-            let factors = &factors[usize::from(need > 0.0)];
-            // A cast takes what is not a number for 0, which passes every entry.
-            let limits = factors.map(|bits| (need / factor(u16::from_le_bytes(bits)) - offset) as u16);
+            let mut limits = [0; BLOCK_GROUPS];
+            for (limit, &bits) in limits.iter_mut().zip(&factors[usize::from(need > 0.0)]) {
+                *limit = rounded_down(need / factor(u16::from_le_bytes(bits)) - offset);
+            }
             let first = block * BLOCK_ENTRIES;
-            let count = (sorted.count() - first).min(BLOCK_ENTRIES) as u32;
             self.columns.push(ColumnBlock {
                 columns: sorted.block(block),
-                part,
+                part: self.factors.len() as u32,
                 first: first as u32,
-                count,
+                count: (sorted.count() - first).min(BLOCK_ENTRIES) as u32,
                 limits,
             });
+            self.factors.push((factors, part));
         }
     }
 
-    /// Gives each entry that reaches its group's limit the lead that it would have had as a row.
-    fn weigh_columns(&mut self, promises: &Promises, least: f32, most: usize) {
-        const AHEAD: usize = 32;
+    /// Gives each entry that reaches its group's limit the most lead that the group's factors allow. Its own factor is in its record,
+    /// which most entries are dropped too soon to need.
+    fn weigh_columns(&mut self, promises: &Promises, most: usize) {
         let Some(query) = &promises.columns else { return };
-        let offset = query.base + promises.query.offset;
+        let offset = promises.columns_offset();
         for blocks in self.columns.chunks((most / BLOCK_ENTRIES + BLOCK_ROWS).min(self.columns.len().max(1)))
         {
             self.weighed.clear();
             self.kernel.weigh_columns(query, blocks, &mut self.weighed);
-            let ask_for = |own: &Weighed| self.parts.records[own.part as usize].prefetch(own.entry);
-            self.weighed.iter().take(AHEAD).for_each(ask_for);
-            for (place, &Weighed { part, entry, gains }) in self.weighed.iter().enumerate() {
-                self.weighed.get(place + AHEAD).into_iter().for_each(ask_for);
-                let estimate = (gains as i32 + offset) as f32
-                    * factor(self.parts.records[part as usize].factor_bits(entry));
-                let lead = estimate - self.bars[part as usize];
-                if lead >= least {
-                    self.passed.push(Passed { segment: part, entry, lead });
-                }
-            }
+            self.passed.extend(self.weighed.iter().map(|&Weighed { part: block, entry, gains }| {
+                let (factors, part) = self.factors[block as usize];
+                let dot = gains as i32 + offset;
+                let bits = factors[usize::from(dot > 0)][entry as usize / GROUP_ENTRIES % BLOCK_GROUPS];
+                let lead = dot as f32 * factor(u16::from_le_bytes(bits)) - self.parts.all[part as usize].bar;
+                Passed { segment: part, entry, lead, gains }
+            }));
             if self.passed.len() > most {
                 break;
             }
         }
         self.columns.clear();
+        self.factors.clear();
     }
+}
+
+/// No more than the number, or 0 if it is negative or no number. Unlike a cast, this compiles to SIMD.
+#[inline(always)]
+fn rounded_down(number: f32) -> u16 {
+    let number = if number > 0.5 { number - 0.5 } else { 0.0 };
+    let number = if number < 65_535.0 { number } else { 65_535.0 };
+    // Adding 2^23 leaves the rounded number in the low bits.
+    (number + 8_388_608.0).to_bits() as u16
 }
 
 #[inline(always)]

@@ -89,6 +89,17 @@ impl<'a> Records<'a> {
         RowId { document: low(word(0), document_bytes) as u32, born: low(born, id_bytes - document_bytes) }
     }
 
+    #[inline(always)]
+    pub fn has_factors(&self) -> bool {
+        self.record_bytes > self.packing.id_bytes
+    }
+
+    #[inline(always)]
+    pub fn document(&self, place: u32) -> u32 {
+        let bytes = self.bytes[self.start(place)..].first_chunk().expect("a word is there");
+        u32::from_le_bytes(*bytes) & u32::MAX >> (32 - 8 * self.packing.document_bytes)
+    }
+
     /// The records must have factors.
     #[inline(always)]
     pub fn factor_bits(&self, place: u32) -> u16 {
@@ -121,6 +132,7 @@ mod tests {
                     bytes.extend(vec![0xff; 8usize.saturating_sub(record_bytes)]);
                     let records = Records::new(&bytes, packing, record_bytes);
                     assert_eq!([0, 1, 2, 3].map(|place| records.id(place)), ids);
+                    assert_eq!([0, 1, 2, 3].map(|place| records.document(place)), ids.map(|id| id.document));
                     assert!(record_bytes == packing.id_bytes() || records.factor_bits(3) == 0xabcd);
                 }
             }

@@ -1,0 +1,130 @@
+//! From the table's entries that have passed to their rows.
+
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
+
+use super::{Records, RowId, factor};
+use crate::{
+    dense::merit::{Entrant, Promises, Source},
+    kernel::Passed,
+    ranks::extend_passing,
+};
+
+/// Records are asked for this many entries early.
+const AHEAD: usize = 32;
+const USUAL_PARTS: usize = 1024;
+const USUAL_ROWS: usize = 768;
+
+/// Finds rows among the segments that are being searched.
+pub trait RowLocator {
+    fn has_bounds(&self) -> bool {
+        false
+    }
+
+    /// If it has bounds: adds a number for each document that the score of its visible row does not exceed.
+    fn bounds(&self, _documents: &[u32], _bounds: &mut Vec<f32>) {}
+
+    /// Gives `rows` each id's place among them, its segment's place and its row there. It may skip those that are not visible.
+    fn locate(&self, ids: &[RowId], rows: &mut dyn FnMut(usize, u32, u32));
+}
+
+/// One list of a cell's entries.
+pub(super) struct Part<'a> {
+    pub records: Records<'a>,
+    pub bar: f32,
+    pub round: u8,
+}
+
+/// The parts that are being read. An entry that passes has its part in the place of a segment.
+pub(super) struct Parts<'a> {
+    pub all: Vec<Part<'a>>,
+    /// The lead and round with which each row was last found in this pass. Both entries of most good rows pass.
+    found: HashMap<RowId, (f32, u8), FixedState>,
+    locator: &'a dyn RowLocator,
+}
+
+impl<'a> Parts<'a> {
+    pub fn new(locator: &'a dyn RowLocator) -> Self {
+        let found = HashMap::with_capacity_and_hasher(USUAL_ROWS, FixedState::default());
+        Self { all: Vec::with_capacity(USUAL_PARTS), found, locator }
+    }
+
+    pub fn begin_pass(&mut self) {
+        self.found.clear();
+    }
+
+    #[inline(always)]
+    fn part(&self, own: &Passed) -> &Part<'a> {
+        &self.all[own.segment as usize]
+    }
+
+    /// Goes through entries while it asks for the records of later ones.
+    #[inline(always)]
+    fn with_records<'p>(&self, passed: &'p [Passed]) -> impl ExactSizeIterator<Item = &'p Passed> {
+        let ask_for = |own: &Passed| self.part(own).records.prefetch(own.entry);
+        let mut later = passed.iter();
+        later.by_ref().take(AHEAD).for_each(ask_for);
+        passed.iter().inspect(move |_| later.next().into_iter().for_each(ask_for))
+    }
+
+    /// The lead that an entry has by its own factor. One that has been made infinite stays so.
+    #[inline(always)]
+    fn lead(&self, own: &Passed, promises: &Promises) -> f32 {
+        let Part { records, bar, .. } = self.part(own);
+        if !records.has_factors() || own.lead == f32::INFINITY {
+            return own.lead;
+        }
+        (own.gains as i32 + promises.columns_offset()) as f32 * factor(records.factor_bits(own.entry)) - bar
+    }
+}
+
+impl Source for Parts<'_> {
+    fn bound(
+        &mut self,
+        passed: &[Passed],
+        gate: f32,
+        promises: &Promises,
+        bounded: &mut Vec<(f32, Passed)>,
+    ) -> bool {
+        if !self.locator.has_bounds() {
+            return false;
+        }
+        let documents =
+            Vec::from_iter(self.with_records(passed).map(|own| self.part(own).records.document(own.entry)));
+        let mut bounds = Vec::new();
+        self.locator.bounds(&documents, &mut bounds);
+        extend_passing(
+            bounded,
+            bounds.iter().zip(passed).map(|(&bound, &own)| ((bound, own), bound >= gate)),
+        );
+        for (bound, own) in bounded {
+            let promise = promises.promise(self.lead(own, promises));
+            // Otherwise the row's merit will be its score, so its other entry has nothing to add.
+            own.lead = if promise < *bound { own.lead } else { f32::INFINITY };
+            *bound = bound.min(promise);
+        }
+        true
+    }
+
+    fn find_rows(&mut self, passed: &[Passed], least: f32, promises: &Promises, entrants: &mut Vec<Entrant>) {
+        let mut all = Vec::with_capacity(passed.len());
+        let read = |own: &Passed| {
+            let (Part { records, round, .. }, lead) = (self.part(own), self.lead(own, promises));
+            ((records.id(own.entry), lead, *round), lead >= least)
+        };
+        extend_passing(&mut all, self.with_records(passed).map(read));
+        // A row's earlier entry mostly leaves the later nothing to add.
+        all.sort_by_key(|&(.., round)| round);
+        all.retain(|&(id, lead, round)| {
+            let known = self.found.entry(id).or_insert((f32::NAN, u8::MAX));
+            let is_news = round < known.1 || lead > known.0;
+            *known = if is_news { (lead, round) } else { *known };
+            is_news
+        });
+        self.locator.locate(&Vec::from_iter(all.iter().map(|&(id, ..)| id)), &mut |place, segment, row| {
+            let (_, lead, round) = all[place];
+            entrants.push(Entrant { segment, row, lead, round })
+        });
+    }
+}
