@@ -123,12 +123,12 @@ impl Listed<'_, '_> {
         let mut hopeful = Vec::new();
         for (place, segment) in segments.iter().enumerate() {
             let rows = conditions.candidates(place);
+            let first = hopeful.len();
             let own = bounds.split_off(..rows.len()).expect("each candidate has a bound");
             for (rows, bounds) in rows.chunks(GROUP).zip(own.chunks(GROUP)) {
                 if bounds.iter().fold(false, |any, bound| any | (bound >= range.start())) {
                     for (&row, &at_most) in rows.iter().zip(bounds).filter(|(_, bound)| range.contains(bound))
                     {
-                        segment.prefetch_row(row);
                         hopeful.push(Hopeful {
                             at_most,
                             ordinal: Ordinal::default(),
@@ -138,6 +138,7 @@ impl Listed<'_, '_> {
                     }
                 }
             }
+            segment.prefetch_rows(&Vec::from_iter(hopeful[first..].iter().map(|own| own.row)));
         }
         hopeful.retain_mut(|own| {
             let segment = &segments[own.segment as usize];

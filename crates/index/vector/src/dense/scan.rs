@@ -13,7 +13,6 @@ use super::{
     DenseCollector, DenseSegment, Hopeful,
     finder::{Finder, Sink},
     scorer::Scorer,
-    segment::MOST_COPIED_SKETCH_BYTES,
     sketch_bytes,
 };
 use crate::kernel::{Blocks, Kernel, Passed, SketchQuery};
@@ -57,9 +56,6 @@ impl<'a> Sketches<'a> {
     pub fn screen(&self, query: &SketchQuery, least: f32, blocks: &Blocks, passed: &mut Vec<Passed>) {
         Kernel::best().screen(query, least, (&self.unnoted, blocks), passed);
         let width = query.sketch_bytes();
-        if width <= MOST_COPIED_SKETCH_BYTES {
-            return;
-        }
         for run in blocks.runs.chunk_by(|a, b| a.segment == b.segment && a.first + a.count == b.first) {
             let (first, last) = (run[0], run[run.len() - 1]);
             self.paged[first.segment as usize]

@@ -41,9 +41,6 @@ const SECONDS: &str = "d.second";
 const OWNERS: &str = "d.owners";
 /// How many rows early a row's second entry is asked for.
 const AHEAD: usize = 32;
-/// Sketches up to this size are kept in memory, as noting which of them were read takes nearly as long as
-/// reading them.
-pub(super) const MOST_COPIED_SKETCH_BYTES: usize = 18;
 /// Rows are small, so they are gathered into writes of about this size.
 const WRITE_BYTES: usize = 64 << 10;
 
@@ -360,12 +357,8 @@ impl Format for DenseSegment {
         if [coarse.len(), fine.len()] != [rows * row_width(dims.into()); 2] {
             return Err(Damaged::Malformed(COARSE));
         }
-        let sketches = match sections.paged(SKETCHES) {
-            Ok(sketches) if sketch_bytes(dims.into()) <= MOST_COPIED_SKETCH_BYTES => sketches.copied(),
-            other => other.unwrap_or_else(|_| Paged::empty().clone()),
-        };
-        let [seconds, owners] =
-            [SECONDS, OWNERS].map(|name| sections.paged(name).unwrap_or_else(|_| Paged::empty().clone()));
+        let [sketches, seconds, owners] = [SKETCHES, SECONDS, OWNERS]
+            .map(|name| sections.paged(name).unwrap_or_else(|_| Paged::empty().clone()));
         if seconds.count::<U32>() != if owners.is_empty() { 0 } else { rows } {
             return Err(Damaged::Malformed(SECONDS));
         }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use tidemark_segment::{Stopped, prefetch, prefetch_all};
 
 use super::{
-    ANY_TAG, Cell, CellTable, Records, Shelf, Sorted, Tail, factor,
+    ANY_TAG, Cell, CellTable, Records, Shelf, Tail, factor,
     parts::{Part, Parts, RowLocator},
     sorted::{BY_FACTOR, Factors, WINDOW},
     tail::LINE_ENTRIES,
