@@ -31,13 +31,17 @@ pub(crate) struct Clocks(Mutex<BTreeMap<Address, (Timestamp, Instant)>>);
 impl Clocks {
     /// The voter read `clock` at some moment since `asked`. Its earlier reading moves only as far as that demands, so
     /// that a slow reply does not look like a clock that was set back.
-    pub fn note(&self, voter: Address, clock: Timestamp, asked: Instant) {
+    ///
+    /// For the same reason a first reading is this node's `own` clock, if the reply allows that. Otherwise the delay would
+    /// count as time that commit times have lost, and be added to the staleness of every earlier commit for good.
+    pub fn note(&self, voter: Address, clock: Timestamp, asked: Instant, own: Timestamp) {
         let mut readings = self.0.lock();
         readings.retain(|_, (_, heard)| heard.elapsed() < MEMORY);
         let possible = clock..=clock.plus_millis(asked.elapsed().as_millis() as u64);
         let carried =
             readings.get(&voter).map(|(clock, heard)| clock.plus_millis(heard.elapsed().as_millis() as u64));
-        let clock = carried.map_or(clock, |carried| carried.clamp(*possible.start(), *possible.end()));
+        let first = if possible.contains(&own) { own } else { clock };
+        let clock = carried.map_or(first, |carried| carried.clamp(*possible.start(), *possible.end()));
         readings.insert(voter, (clock, Instant::now()));
     }
 
@@ -67,9 +71,21 @@ mod tests {
         for (delay_ms, skew_ms, error_ms) in [(5, 0, -5), (120, 0, -5), (5, 0, -5), (5, -9000, -9000)] {
             let (asked, clock) = (Instant::now(), Timestamp(true_ms() + skew_ms));
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            clocks.note(voter.clone(), clock, asked);
+            clocks.note(voter.clone(), clock, asked, Timestamp(-60_000));
             let read = clocks.read(&Roster::of([voter.clone()].into()), &"me".into(), Timestamp(0)).unwrap();
             assert_eq!(read.median.0 - true_ms(), error_ms);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_first_reply_does_not_set_a_right_clock_back() {
+        for (own_error_ms, error_ms) in [(0, 0), (5000, -800), (-5000, -800)] {
+            let (clocks, asked, voter) = (Clocks::default(), Instant::now(), Address::from("voter"));
+            tokio::time::sleep(Duration::from_millis(900)).await;
+            let own = Timestamp(900 + own_error_ms);
+            clocks.note(voter.clone(), Timestamp(100), asked, own);
+            let read = clocks.read(&Roster::of([voter].into()), &"me".into(), own).unwrap();
+            assert_eq!(read.median.0 - 900, error_ms);
         }
     }
 }

@@ -227,7 +227,7 @@ impl Voter {
     }
 
     async fn greet(self, voter: Address) {
-        let Parts { host: Host { rpc, me, claims, contact, round_trips, .. }, clocks, .. } = &*self.0;
+        let Parts { host: Host { rpc, me, claims, contact, round_trips, env, .. }, clocks, .. } = &*self.0;
         let asked = Instant::now();
         let deadline = asked + clock::TIMEOUT;
         if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
@@ -236,7 +236,7 @@ impl Voter {
                 contact.note(&voter, ago);
             }
             round_trips.note(&voter, asked, greeting.majority_round_trip);
-            clocks.note(voter, greeting.clock, asked);
+            clocks.note(voter, greeting.clock, asked, env.now());
         }
     }
 

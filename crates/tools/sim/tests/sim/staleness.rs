@@ -152,6 +152,22 @@ fn an_outage_counts_in_full_though_every_clock_was_set_back_during_it() {
 }
 
 #[test]
+fn restarts_on_slow_links_add_nothing_to_an_old_gap() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        put(&client, Index::Keyword, 100..101, 1).await;
+        let (since, logs) = (tokio::time::Instant::now(), cluster.with_role(Role::Log));
+        for delay_ms in [[100, 0]; 15].concat() {
+            let delay = Duration::from_millis(delay_ms);
+            logs.iter().for_each(|log| cluster.bed.network.set_extra_delay(log, delay));
+            restart(&cluster, if delay_ms > 0 { &[Role::Log] } else { &[] }).await;
+        }
+        let least_ms = since.elapsed().as_millis() as u64;
+        assert_about(search(&client).await.stages.token.staleness_ms, least_ms);
+    });
+}
+
+#[test]
 fn a_gateway_that_was_paused_does_not_add_the_pause_to_a_cursors_age() {
     block_on(async {
         let (cluster, paused) = loaded(Shape { gateways: 2, ..small() }).await;
