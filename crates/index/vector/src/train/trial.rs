@@ -4,6 +4,7 @@
 //! partition's rows, and among fewer, which stands for a filter. Where those rows are filed then says what a search
 //! would find at any tolerance. Each kind must reach its target on its own, so that easy queries cannot hide hard ones.
 
+use foldhash::HashMap;
 use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
 use tidemark_core::SlotRange;
 use zerocopy::IntoBytes;
@@ -19,6 +20,7 @@ use crate::{
 /// A step of the coarse plane, in multiples of a row's stored scale.
 const COARSE_UNIT: f32 = 256.0;
 const QUERIES_OF_A_KIND: usize = 192;
+const QUERY_GROUPS: usize = KINDS.len() * QUERIES_OF_A_KIND / 64;
 /// Each query is followed among one row in each of these many.
 const FILTERS: [usize; 4] = [1, 4, 16, 64];
 /// Where lengths differ, the best rows are long ones, and mostly strays, which no search misses. A filter may pass none of
@@ -384,9 +386,10 @@ fn jitter(dims: usize, random: &mut StdRng) -> f32 {
 
 /// Each query's best rows so far, under each filter.
 struct Lists<'a> {
-    queries: &'a [Query],
     filters: &'a [Filter],
-    sources: &'a Sample,
+    /// For a row's plane, the queries that were made from it, as bits. Such a row is in none of their lists, so it raises no
+    /// bar, and a crowd of its copies must be passed over at once.
+    made_from: HashMap<&'a [u8], [u64; QUERY_GROUPS]>,
     /// The queries in the place of centroids, so that a row is scored against all of them at once.
     scorer: Centroids,
     depth: usize,
@@ -398,10 +401,15 @@ struct Lists<'a> {
 impl<'a> Lists<'a> {
     fn new(queries: &'a [Query], filters: &'a [Filter], sources: &'a Sample, depth: usize) -> Self {
         let narrow: Vec<i8> = queries.iter().flat_map(|query| query.narrow.iter().copied()).collect();
+        let mut made_from: HashMap<_, [u64; QUERY_GROUPS]> = HashMap::default();
+        for (number, query) in queries.iter().enumerate() {
+            for source in query.sources {
+                made_from.entry(sources.row(source)).or_default()[number / 64] |= 1 << (number % 64);
+            }
+        }
         Self {
-            queries,
             filters,
-            sources,
+            made_from,
             scorer: Centroids::new(narrow.as_bytes(), sources.width()),
             depth,
             rows_seen: 0,
@@ -427,6 +435,7 @@ impl<'a> Lists<'a> {
                 let coarse_length = Centroids::length(planes[number]);
                 let length = coarse_length * (scale * COARSE_UNIT);
                 let is_off = |side: Side| side.sign * scores[side.query] < side.least * coarse_length;
+                let own = self.made_from.get(planes[number]).unwrap_or(&[0; QUERY_GROUPS]);
                 for ((filter, bars), lists) in self.filters.iter().zip(&mut self.bars).zip(&mut self.best) {
                     if !self.rows_seen.is_multiple_of(filter.every)
                         || length > filter.longest
@@ -439,13 +448,10 @@ impl<'a> Lists<'a> {
                         let mut better = (0..64).fold(0_u64, |bits, place| {
                             bits | u64::from(scores[place] * scale > bars[place]) << place
                         });
+                        better &= !own[first / 64];
                         while better != 0 {
                             let place = better.trailing_zeros() as usize;
                             better &= better - 1;
-                            let is_source = |&source: &usize| self.sources.row(source) == planes[number];
-                            if self.queries[first + place].sources.iter().any(is_source) {
-                                continue;
-                            }
                             let best = &mut lists[first + place];
                             best.push((
                                 scores[place] * scale,
