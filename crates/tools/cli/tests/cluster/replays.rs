@@ -102,10 +102,16 @@ async fn replay_holds(release: &str, has_todays_codebooks: bool) {
                 assert!(has_todays_codebooks || found == exact, "{body}");
                 assert_scores_alike(&exact, expected, body);
                 assert_scores_alike(&exact, &found, body);
+                assert_hits_alike(&found, expected, body);
+                assert_held(&cluster, [&found, &exact], expected, body).await;
                 let [hits, exact] = [&found, &exact].map(|it| it["hits"].as_array().unwrap());
                 assert_eq!(hits.len(), exact.len(), "{body}");
-                found_of_exact += exact.iter().filter(|it| hits.iter().any(|hit| hit[0] == it[0])).count();
-                all_exact += exact.len();
+                // Keyword hits would hide what the dense stage misses.
+                if body["text"].is_null() {
+                    found_of_exact +=
+                        exact.iter().filter(|it| hits.iter().any(|hit| hit[0] == it[0])).count();
+                    all_exact += exact.len();
+                }
                 approximate.push(found);
                 continue;
             }
@@ -126,18 +132,43 @@ async fn replay_holds(release: &str, has_todays_codebooks: bool) {
     assert!(100 * found_of_exact >= 95 * all_exact, "{found_of_exact} of {all_exact} exact hits");
 }
 
-/// A hit of both answers has the same revisions, fields and dense score. Without other stages, no rank scores worse.
-fn assert_scores_alike(exact: &Value, recorded: &Value, body: &Value) {
-    let [exact, recorded] = [exact, recorded].map(|it| it["hits"].as_array().unwrap());
-    for old in recorded {
-        let Some(new) = exact.iter().find(|new| new[0] == old[0]) else { continue };
+/// A hit of both answers has the same revisions, fields and dense score.
+fn assert_hits_alike(one: &Value, other: &Value, body: &Value) {
+    let [one, other] = [one, other].map(|it| it["hits"].as_array().unwrap());
+    for old in other {
+        let Some(new) = one.iter().find(|new| new[0] == old[0]) else { continue };
         assert_eq!([&new[3], &new[4]], [&old[3], &old[4]], "{body}");
         let scores = [new, old].map(|hit| hit[2]["dense"].as_f64());
         assert!(scores[0] == scores[1] || scores.contains(&None), "{body}");
     }
+}
+
+/// The same, and without other stages, no rank scores worse.
+fn assert_scores_alike(exact: &Value, recorded: &Value, body: &Value) {
+    assert_hits_alike(exact, recorded, body);
+    let [exact, recorded] = [exact, recorded].map(|it| it["hits"].as_array().unwrap());
     if body["text"].is_null() && body["tokens"].is_null() {
         let is_no_worse = |(new, old): (&Value, &Value)| new[1].as_f64() >= old[1].as_f64();
         assert!(exact.len() >= recorded.len() && exact.iter().zip(recorded).all(is_no_worse), "{body}");
+    }
+}
+
+/// A hit that the record lacks has the revisions of the hold, and none is sealed.
+async fn assert_held(cluster: &Cluster, answers: [&Value; 2], recorded: &Value, body: &Value) {
+    let is_new = |hit: &&Value| !recorded["hits"].as_array().unwrap().iter().any(|old| old[0] == hit[0]);
+    for answer in answers {
+        let hits = Vec::from_iter(answer["hits"].as_array().unwrap().iter().filter(is_new));
+        if hits.is_empty() {
+            continue;
+        }
+        let ids = Vec::from_iter(hits.iter().map(|hit| &hit[0]));
+        for (index, content) in INDEXES.into_iter().zip(["text", "vector", "tokens"]) {
+            let read = cluster.read(index, json!({"ids": ids, "at": body["at"][index]})).await;
+            for (place, hit) in hits.iter().enumerate() {
+                let held = &read["documents"][place];
+                assert!(held["revision"] == hit[3][index] && !held[content].is_null(), "{hit} {body}");
+            }
+        }
     }
 }
 

@@ -64,9 +64,14 @@ impl Stored {
         let cluster = &stored.cluster;
         assert_shows_no_more("before the sweeps", &stored.view(cluster, None).await, stored.last());
         let is_swept = async || {
+            let rules = cluster.get("/v1/seal-rules").await.ok()?;
+            items(&rules["rules"]).iter().all(|rule| rule["swept"] == true).then_some(())
+        };
+        eventually("the cluster sweeps the rules again by itself", is_swept).await;
+        let is_over = async || {
             (cluster.post("/v1/seal-orders/sweep", json!({})).await.ok()?["unswept"] == 0).then_some(())
         };
-        eventually("the rules are swept again", is_swept).await;
+        eventually("no sweep is left", is_over).await;
         stored
     }
 
@@ -223,6 +228,8 @@ async fn a_higher_revision_and_a_release_bring_back_each_filing_and_none_of_its_
     // This waits for all three indexes. A filing is listed until the last has applied its correction.
     stored.view(cluster, None).await;
     let still_withheld = &stored.withheld(cluster).await & &newly_withheld();
+    let is_freed = |id: &&String| id.contains("-veiled-") || id.starts_with("handed-over");
+    assert_eq!(still_withheld.iter().find(is_freed), None, "a higher revision ends a veil by itself");
     stored.release(cluster, &still_withheld, &[]).await;
 
     assert_eq!(stored.view(cluster, None).await["shown"], stored.last()["shown"]);
