@@ -157,6 +157,18 @@ impl Gateway {
     }
 }
 
+/// Token vectors that are put again get scales of 16 bits, where 0.5.0's had 32.
+fn forgive_rounding(new: &mut Value, old: &Value) {
+    let values = |it: &Value| Vec::from_iter(items(it).iter().flat_map(items).map(|it| it.as_f64().unwrap()));
+    for (new, old) in new.as_array_mut().unwrap().iter_mut().zip(items(old)) {
+        let (Some(new), Some(old)) = (new.get_mut("tokens"), old.get("tokens")) else { continue };
+        let (own, other) = (values(new), values(old));
+        if own.len() == other.len() && own.iter().zip(other).all(|(a, b)| (a - b).abs() <= b.abs() / 2048.0) {
+            *new = old.clone();
+        }
+    }
+}
+
 /// Whatever content `new` has, `old` had too.
 #[track_caller]
 fn assert_shows_no_more(what: &str, new: &Value, old: &Value) {
@@ -289,7 +301,8 @@ async fn restores_and_imports_of_its_files_show_nothing_that_was_hidden() {
     for index in INDEXES {
         stored.deliver_history(&new, index).await;
     }
-    let now = stored.view(&new, None).await;
+    let mut now = stored.view(&new, None).await;
+    forgive_rounding(&mut now["token"], &stored.last()["token"]);
     assert_shows_no_more("imported", &now, stored.last());
     let hidden = &strings(&stored.last()["shown"]) - &strings(&now["shown"]);
     stored.release(&new, &hidden, &["--whole"]).await;
