@@ -10,3 +10,5 @@ One machine holds one copy at most, with no network and no other tenants. These 
 4. What do a killed, a slow and an empty shard cost at 60% of the highest rate?
 
 The smallest cluster that answers them is the 64 cores themselves, and two machines for the load.
+
+A fifth needs more machines: does the brief's rate of 6,000 count for 30 minutes on any cluster? Three copies answer 4,700 at most, so six should hold it with a third to spare.
