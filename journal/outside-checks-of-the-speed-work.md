@@ -26,7 +26,7 @@ clock counted as time that commit times had lost. Each restart added more. A fir
 It may be the [old lead](leads-of-0.4.0.md) of 3.2 s. Our first guesses were a drift allowance, and a leader that lost its core between its two clocks.
 
 **Identical vectors held up dense puts for minutes.** That is why `counts_slow_with_deletes` got 429. A trial leaves a query's source out of its list, so copies of the source never raised the bar, and each was compared with the sources of 1,536 queries.
-A million of them cost a shard 118 s of CPU while puts waited, and `memcmp` had two thirds of a profile. One look-up for each row now gives the same lists.
+A million of them cost a shard 118 s of CPU while puts waited, and `memcmp` had two thirds of a profile. One look-up for each row now gives the same lists. Puts then waited 19 s in place of 184, for 41 s of CPU; that is one run of each, and the first was on a far busier machine. No test guards it.
 
 ## On real processes
 
@@ -48,6 +48,10 @@ A million of them cost a shard 118 s of CPU while puts waited, and `memcmp` had 
 ## The reviewers' scripts, and relevance
 
 214 of 236 behave, with the legal ranking. Those are all 11 of parts 1 and 2, `hold_leaks_memory` (10 bytes a filing, against its bound of 75), the three that download, and three that need old programs.
-Of the other 22, one is `counts_slow_with_deletes`. The rest are the 21 that [the design outdates](checks-of-0.6.0.md); two of those were run without their old programs.
+Of the other 22, one is `counts_slow_with_deletes`, which behaves with the fix above. Its search without `total` still took twice as long after the redactions, which is not traced. The rest are the 21 that [the design outdates](checks-of-0.6.0.md); two of those were run without their old programs.
 
 `relevance.py` with seed 2 and the legal ranking gives the figures of [ranking.md](../docs/ranking.md#quality-and-cost) in all nine kinds, to two places.
+
+## Seeds
+
+100 seeds of `upgrades` pass, from 710,000, at 0930b035. At the lowest priority they took half an hour, so the other 400 and those of `stories` and `rules` are still to be judged.
