@@ -297,6 +297,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("opinions")
     parser.add_argument("--quarter", type=int, choices=range(4), required=True)
+    parser.add_argument("--years", type=int, nargs=2, default=[1985, 9999], help="of the drafts")
+    parser.add_argument("--seed", type=int, help="by default the quarter")
+    parser.add_argument("--invented", type=int, default=1000, help="how many citations to invent")
     parser.add_argument("--quotations", type=int, default=2000)
     parser.add_argument(
         "--cited", type=int, default=100, help="how many cases to list the citing opinions of"
@@ -308,8 +311,9 @@ def main() -> None:
 
     reports = Reports(args.opinions)
     trial = Trial(args.url, reports, args.show)
-    trial.rng.seed(args.quarter)
-    drafts = [it for it in reports.cases if it.year >= 1985 and int(it.id) % 4 == args.quarter]
+    trial.rng.seed(args.quarter if args.seed is None else args.seed)
+    first, last = args.years
+    drafts = [it for it in reports.cases if first <= it.year <= last and int(it.id) % 4 == args.quarter]
     trial.rng.shuffle(drafts)
     sentences: dict[str, str] = {}
     for text in (it.text for it in drafts):
@@ -320,7 +324,7 @@ def main() -> None:
             trial.with_wrong_pages(text, quotations)
             for it in filter(lambda it: it.form == "full", quotations):
                 sentences[min(it.ids)] = f"The Court has said so: {text[it.start - 1 : it.pin[1]]} (1990)."
-    trial.invented(1000)
+    trial.invented(args.invented)
     if args.cited:
         trial.cited_by(args.cited)
     brief = list(sentences.values())[:100]

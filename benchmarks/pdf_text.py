@@ -41,6 +41,12 @@ LAYOUTS = [
     ),
     ('fo:margin-bottom="0.15in"', "Memorandum Opinion and Order", f"Page {PAGE} of 30"),
 ]
+# With `--form`, every layout also has these properties of its page, and these styles.
+FORMS = {
+    "plain": ("", ""),
+    "ruled": ("", '<text:linenumbering-configuration text:increment="1" text:restart-on-page="true"/>'),
+    "columns": ('<style:columns fo:column-count="2" fo:column-gap="0.25in"/>', ""),
+}
 KINDS = ["phrase", "phrase at a mark", "/s hit", "/s miss", "/p hit", "/p miss"]
 MARK = r"\[(\d+)\]"
 
@@ -61,12 +67,15 @@ def opinions(path: Path) -> Iterator[tuple[list[str], dict[str, str]]]:
             yield [paragraph.strip() for paragraph in body.strip().split("\n\n")], notes
 
 
-def typeset(paragraphs: list[str], notes: dict[str, str], layout: tuple[str, str, str]) -> str:
+def typeset(paragraphs: list[str], notes: dict[str, str], layout: tuple[str, str, str], form: str) -> str:
     def footnote(mark: re.Match[str]) -> str:
         body = f'<text:p text:style-name="Footnote">{escape(notes[mark[1]])}</text:p>'
         return f'<text:note text:note-class="footnote"><text:note-body>{body}</text:note-body></text:note>'
 
     properties, header, footer = layout
+    page, styles = FORMS[form]
+    if form == "columns":
+        properties = properties.replace('fo:margin-right="1.5in"', "")
     spaces = {"office": "office", "text": "text", "style": "style", "fo": "xsl-fo-compatible"}
     names = " ".join(
         f'xmlns:{key}="urn:oasis:names:tc:opendocument:xmlns:{it}:1.0"' for key, it in spaces.items()
@@ -77,9 +86,10 @@ def typeset(paragraphs: list[str], notes: dict[str, str], layout: tuple[str, str
     return f"""<?xml version="1.0" encoding="UTF-8"?>
 <office:document {names} office:version="1.2" office:mimetype="application/vnd.oasis.opendocument.text">
 <office:styles><style:style style:name="P" style:family="paragraph">
-<style:paragraph-properties {properties}/>{HYPHENATED}</style:style></office:styles>
+<style:paragraph-properties {properties}/>{HYPHENATED}</style:style>{styles}</office:styles>
 <office:automatic-styles><style:page-layout style:name="L">
-<style:page-layout-properties fo:page-width="8.5in" fo:page-height="11in" fo:margin="1in"/>
+<style:page-layout-properties fo:page-width="8.5in" fo:page-height="11in" fo:margin="1in">{page}
+</style:page-layout-properties>
 <style:header-style><style:header-footer-properties fo:margin-bottom="0.2in"/></style:header-style>
 <style:footer-style><style:header-footer-properties fo:margin-top="0.2in"/></style:footer-style>
 </style:page-layout></office:automatic-styles>
@@ -104,6 +114,10 @@ def read_back(source: Path) -> dict[str, str]:
             it.text for it in docx.Document(str(source.with_suffix(".docx"))).paragraphs
         ),
     }
+
+
+def imported(program: Path, file: Path) -> str:
+    return str(json.loads(subprocess.check_output([program, "import", "--dry-run", file]))["text"])
 
 
 def queries(paragraphs: list[str], chance: random.Random) -> Iterator[tuple[str, str]]:
@@ -133,6 +147,8 @@ def main() -> None:
         parser.add_argument(name, type=Path)
     parser.add_argument("--skip", type=int, default=0, help="how many opinions to pass over")
     parser.add_argument("--count", type=int, default=45)
+    parser.add_argument("--form", choices=FORMS, default="plain")
+    parser.add_argument("--tidemark", type=Path, help="also read the files with this program")
     options = parser.parse_args()
 
     def verdicts(text: str, cases: list[tuple[str, str]]) -> list[bool]:
@@ -145,7 +161,7 @@ def main() -> None:
     if not saved.exists():
         options.folder.mkdir(exist_ok=True)
         for source, opinion, layout in zip(sources, chosen, itertools.cycle(LAYOUTS)):
-            source.write_text(typeset(*opinion, layout))
+            source.write_text(typeset(*opinion, layout, options.form))
         for kind in ("pdf", "txt:Text (encoded):UTF8", "docx"):
             subprocess.check_output(["soffice", "--convert-to", kind, "--outdir", options.folder, *sources])
         saved.write_text(json.dumps([read_back(source) for source in sources]))
@@ -154,6 +170,8 @@ def main() -> None:
     wrong = []
     for number, texts in enumerate(json.loads(saved.read_text())):
         paragraphs, notes = chosen[number]
+        for kind in (".pdf", ".docx") if options.tidemark else ():
+            texts[f"tidemark import {kind}"] = imported(options.tidemark, sources[number].with_suffix(kind))
         cases = list(queries(paragraphs, random.Random(number)))
         clean = verdicts("\n\n".join([*paragraphs, *notes.values()]), cases)
         cases = [

@@ -24,7 +24,9 @@ def main() -> None:
         name, version = package["name"], package["version"]
         if package["source"] and (name, f"v{version}") in built:
             print(f"{name} {version}: {package['license']}, https://crates.io/crates/{name}/{version}")
-            for file in sorted(Path(package["manifest_path"]).parent.iterdir()):
+            # Fonts and tables of characters come with licences of their own.
+            root = Path(package["manifest_path"]).parent
+            for file in sorted([*root.iterdir(), *root.glob("assets/*")]):
                 if file.is_file() and file.name.lower().startswith(LICENCE_FILES):
                     users.setdefault(file.read_text(encoding="utf-8").strip(), []).append(name)
     for text, names in users.items():

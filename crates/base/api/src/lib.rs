@@ -3,6 +3,7 @@
 //! A request with an unknown key is an error, so that a misspelt option is never ignored. A response may
 //! gain keys, so that an old client works with a newer cluster.
 
+mod changes;
 mod check;
 mod closure;
 mod commit_fault;
@@ -26,6 +27,7 @@ mod vector;
 mod waiver;
 mod write;
 
+pub use changes::{ChangedDocument, ChangesRequest, ChangesResponse};
 pub use check::{
     CheckRequest, CheckResponse, CheckedCitation, CheckedQuotation, CitationStatus, PinStatus,
     QuotationStatus, QuotedSource, Unchecked, UncheckedKind,

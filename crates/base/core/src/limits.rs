@@ -4,6 +4,8 @@
 pub const MAX_REVISION: u64 = (1 << 53) - 1;
 pub const MAX_ID_BYTES: usize = 512;
 pub const MAX_TEXT_BYTES: usize = 8 << 20;
+/// A text that begins so is a file's pages, counted from 1, with a form feed before each.
+pub const PAGED_TEXT_START: &str = "\u{2060}\x0c";
 pub const MAX_FIELDS_BYTES: usize = 64 << 10;
 /// The most dimensions for which the vector kernels' sums are known to fit 32 bits.
 pub const MAX_DIMS: usize = 4096;

@@ -182,6 +182,7 @@ calls! {
     437 Bulk: ListRows => ListedRows;
     438 Search: EachPasses => Vec<bool>;
     439 Search: Rerank => Vec<Option<f32>>;
+    449 Bulk: ListChanges => Vec<Changed>;
 }
 
 // Sent bare.

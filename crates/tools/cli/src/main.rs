@@ -19,6 +19,7 @@ use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidemark_env::Runtimes;
+use tidemark_import::documents;
 use tokio::runtime::Runtime;
 
 #[global_allocator]
@@ -53,10 +54,12 @@ enum Command {
     Backup(cluster::backup::Command),
     /// Fill an empty cluster from a backup
     Restore(cluster::backup::RestoreArgs),
-    /// Load filings from JSON Lines, CSV, Parquet or text files
+    /// Load filings from JSON Lines, CSV, Parquet, PDF, Word or text files
     Import(client::import::Args),
     /// Change some fields of filings, without sending their texts again
     Patch(client::patch::Args),
+    /// Make vectors from the keyword index's texts, with the cluster's models
+    Encode(client::encode::Args),
     /// Search, and show each stage's commit and staleness
     Search(client::search::Args),
     /// Check a draft's case citations, with their names, quotations and pages
@@ -87,6 +90,9 @@ enum Command {
     Check(client::check::Args),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
+    /// Read one PDF or Word file for `import` or `check-brief`
+    #[command(name = documents::READER_COMMAND, hide = true)]
+    ReadDocument(documents::Leniency),
 }
 
 /// Moves options that stand before the command, as in `tidemark --url URL status`, behind its name.
@@ -129,6 +135,7 @@ fn main() -> ExitCode {
             allocator::configure_for_a_node();
             Runtimes::block_on(available_parallelism().unwrap_or(NonZero::<usize>::MIN), run(command))
         }
+        Command::ReadDocument(leniency) => Ok(documents::serve_reader(leniency).map_err(Into::into)),
         command => Runtime::new().map(|runtime| runtime.block_on(run(command))),
     };
     match outcome.context("cannot start threads").flatten() {
@@ -152,6 +159,8 @@ async fn run(command: Command) -> Result<()> {
         Command::Restore(args) => cluster::backup::restore(args).await,
         Command::Import(args) => client::import::run(args).await,
         Command::Patch(args) => client::patch::run(args).await,
+        Command::Encode(args) => client::encode::run(args).await,
+        Command::ReadDocument(_) => unreachable!("it needs no threads"),
         Command::Search(args) => client::search::run(args).await,
         Command::CheckBrief(args) => client::check_brief::run(args).await,
         Command::Mcp(args) => client::mcp::run(args).await,

@@ -3,7 +3,7 @@
 use std::{env, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use tidemark_core::Models;
+use tidemark_core::{Index, Models};
 use tidemark_gateway::QueryEncoder;
 use tidemark_import::Encode;
 
@@ -20,6 +20,8 @@ pub struct Loaded {
     pub token_dims: u16,
     pub queries: Arc<dyn QueryEncoder>,
     pub filings: Encode,
+    /// The same for one index's vectors, which may spare the other model.
+    pub filings_for: Box<dyn Fn(Index) -> Encode + Send>,
 }
 
 /// Where files that can be made again are kept.
@@ -70,8 +72,13 @@ mod encoder {
             dense_dims: encoder.dense_dims().try_into()?,
             token_dims: encoder.token_dims().try_into()?,
             queries: Arc::new(Queries(encoder.clone())),
-            filings: Arc::new(move |text| for_api(&encoder, encoder.filing(text))),
+            filings: for_filings(encoder.clone()),
+            filings_for: Box::new(move |index| for_filings(encoder.only_for(index))),
         })
+    }
+
+    fn for_filings(encoder: Encoder) -> Encode {
+        Arc::new(move |text| for_api(&encoder, encoder.filing(text)))
     }
 
     fn for_api(

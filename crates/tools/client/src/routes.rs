@@ -6,12 +6,12 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
-    CheckRequest, CheckResponse, DocumentResponse, DoubtPage, DoubtedFiling, Erasure, ErrorCode, FieldRoles,
-    FieldRolesRequest, Hold, HoldList, HoldRequest, HoldsToErase, Landing, Lifted, ListRequest, ListResponse,
-    MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealOrderRequest,
-    SealOrderResponse, SealPage, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest,
-    SearchResponse, Session, SettleRequest, SettleResponse, Status, SweepProgress, Usage, WaiverRequest,
-    WaiverResponse, WithholdRequest,
+    ChangesRequest, ChangesResponse, CheckRequest, CheckResponse, DocumentResponse, DoubtPage, DoubtedFiling,
+    Erasure, ErrorCode, FieldRoles, FieldRolesRequest, Hold, HoldList, HoldRequest, HoldsToErase, Landing,
+    Lifted, ListRequest, ListResponse, MissingResponse, OpenedReceipt, ReadRequest, ReadResponse,
+    ReceiptRequest, SealImport, SealOrderRequest, SealOrderResponse, SealPage, SealRule, SealRuleList,
+    SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session, SettleRequest, SettleResponse,
+    Status, SweepProgress, Usage, WaiverRequest, WaiverResponse, WithholdRequest,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -62,6 +62,10 @@ impl Client {
 
     pub async fn list(&self, list: &ListRequest) -> Result<ListResponse, Error> {
         self.call(&Request::post("/v1/indexes/keyword/list", list)).await
+    }
+
+    pub async fn changes(&self, changes: &ChangesRequest) -> Result<ChangesResponse, Error> {
+        self.call(&Request::post("/v1/indexes/keyword/changes", changes)).await
     }
 
     /// Makes a rule and sweeps one page. Call it again until the rule is `swept`.

@@ -18,7 +18,7 @@ pub use library::Library;
 use model::{LoadedModel, Window};
 use pool::Pool;
 use rayon::prelude::*;
-use tidemark_core::Models;
+use tidemark_core::{Index, Models};
 
 /// So many windows of one filing run side by side. It bounds the memory that a long filing takes.
 const WINDOWS_AT_ONCE: usize = 64;
@@ -40,6 +40,12 @@ pub struct Encoder {
 impl Encoder {
     pub fn models(&self) -> Models {
         Models { dense: self.dense.identity.clone(), token: self.token.identity.clone() }
+    }
+
+    /// One that runs only this index's model. Its other kind of vector is not the cluster's.
+    pub fn only_for(&self, index: Index) -> Self {
+        let model = if index == Index::Token { &self.token } else { &self.dense };
+        Self { dense: model.clone(), token: model.clone() }
     }
 
     pub fn dense_dims(&self) -> usize {

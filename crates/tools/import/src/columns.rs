@@ -38,7 +38,9 @@ pub struct Columns<'a> {
 
 impl<'a> Columns<'a> {
     pub fn new(input: &'a Input) -> Self {
-        Self { input, found: vec![false; input.named_columns().count()], fields: BTreeMap::new() }
+        // The first part of a stream has shown that the names are not misspelt.
+        let are_known = input.piped.as_ref().is_some_and(|part| part.follows_filings);
+        Self { input, found: vec![are_known; input.named_columns().count()], fields: BTreeMap::new() }
     }
 
     pub fn add(&mut self, filing: &Filing) {

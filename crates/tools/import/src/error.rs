@@ -32,7 +32,7 @@ impl fmt::Display for Place {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct BadInput {
     pub place: Place,
     pub cause: String,

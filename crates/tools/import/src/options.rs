@@ -1,15 +1,15 @@
 //! How files are read.
 
-use std::{iter, path::PathBuf, str::FromStr};
+use std::{iter, path::PathBuf, str::FromStr, sync::Arc};
 
 use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
 use tidemark_core::{limits::MAX_REVISION, spelling::is_digits};
 
-use crate::picking;
+use crate::{documents::Documents, picking, source::Part};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Input {
-    /// JSON Lines, CSV, Parquet, text or HTML files, plain or ending in .gz, .bz2, .xz or .zst, and folders of text files
+    /// JSON Lines, CSV, Parquet, PDF, Word, text or HTML files, plain or ending in .gz, .bz2, .xz or .zst, and folders of the last four. - is JSON Lines from standard input
     #[arg(value_name = "FILE", required = true)]
     pub files: Vec<PathBuf>,
     /// The files' format [default: by each name's ending]
@@ -45,6 +45,9 @@ pub struct Input {
     /// Store text that HTML or its CSS may hide from a reader [default: it is refused]
     #[arg(long)]
     pub keep_hidden: bool,
+    /// Import a PDF or Word file without its scanned pages and the text that a box covers [default: such a file fails]
+    #[arg(long)]
+    pub allow_gaps: bool,
     /// The Parquet files are an export of a table's current rows [default: those that may be a Delta table's own are refused]
     #[arg(long)]
     pub exported: bool,
@@ -63,6 +66,12 @@ pub struct Input {
     /// The revision of filings that have none of their own
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=MAX_REVISION))]
     pub revision: u64,
+    /// The texts of the PDF and Word files. One that it lacks is passed over.
+    #[arg(skip)]
+    pub documents: Arc<Documents>,
+    /// What the only file stands for, if that is standard input.
+    #[arg(skip)]
+    pub piped: Option<Part>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

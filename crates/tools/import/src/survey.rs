@@ -77,16 +77,21 @@ impl Input {
         let other_files = source::other_files(self);
         if faults.is_empty() && filings > 0 {
             faults.extend(columns.faults().take(MAX_FAULTS));
+        } else if faults.is_empty() && !self.documents.failed.is_empty() {
+            faults.extend(self.documents.failed.iter().cloned());
         } else if faults.is_empty() && other_files > 0 {
             let folder = self.files.iter().find(|path| path.is_dir()).unwrap_or(&self.files[0]);
             faults.push(Place::file(folder).bad(
-                "a folder is read only for text files, and this has none; name its other files, as in FOLDER/*.parquet",
+                "a folder is read only for text, PDF and Word files, and this has none; name its other files, as in FOLDER/*.parquet",
             ));
         }
         if !faults.is_empty() {
             return Err(Error::Rejected(faults));
         } else if filings == 0 {
             return Err(Error::Empty);
+        }
+        for bad in &self.documents.failed {
+            unused.remove(&*bad.place.file);
         }
         let unused = unused.into_iter().map(|file| Place::file(file).bad("it holds no filings.").to_string());
         Ok(Survey {
@@ -98,7 +103,10 @@ impl Input {
             empty,
             other_files,
             whole_files: file_ids.0.len() as u64,
-            warnings: unused.chain(columns.warnings()).collect(),
+            warnings: unused
+                .chain(columns.warnings())
+                .chain(self.documents.warnings.iter().cloned())
+                .collect(),
             hash: hasher.finalize(),
         })
     }

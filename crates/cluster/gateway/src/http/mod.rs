@@ -2,6 +2,7 @@
 
 mod access;
 mod body;
+mod changes;
 mod check;
 mod connection;
 mod console;

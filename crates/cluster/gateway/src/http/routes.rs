@@ -26,7 +26,7 @@ use utoipa::{
 
 use super::{
     access::Access,
-    check, console, erasure, fields, lost_batches, me, seals,
+    changes, check, console, erasure, fields, lost_batches, me, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
     sessions,
 };
@@ -39,6 +39,7 @@ const FEW_IDS: usize = 2;
 pub fn router(gateway: Gateway, access: Access) -> Router {
     let service = Arc::new(Service::new(gateway, access));
     Router::new()
+        .merge(changes::routes())
         .merge(check::routes())
         .merge(console::routes())
         .merge(seals::routes())
@@ -75,7 +76,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
 #[openapi(
     info(title = "Tidemark", description = "Three-stage search over pinned commits."),
     paths(
-        open_receipt, check::check,
+        open_receipt, check::check, changes::changes,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,

@@ -1,5 +1,6 @@
 //! The routes, each as a method of [`Gateway`](crate::Gateway) that knows nothing of HTTP.
 
+mod changes;
 mod check;
 mod closure;
 mod doubts;

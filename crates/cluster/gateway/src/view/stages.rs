@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_api::Stages;
-use tidemark_core::{Index, View};
+use tidemark_core::{CommitStamp, Index, View};
 use tidemark_wire::shard::GapsWanted;
 
 use super::pin::{Failure, Pin};
@@ -44,6 +44,11 @@ impl Pin<'_> {
             ))
             .into()),
         }
+    }
+
+    /// How much older a commit's source may be than its times say, since clocks can be wrong.
+    pub fn clock_allowance_ms(&self, index: Index, stamp: &CommitStamp) -> u64 {
+        self.barriers.with_history(|history, _| history.allowance_ms(index, stamp, None))
     }
 
     fn judge<T>(&self, evidence: &Evidence, ask: impl FnOnce(Judge<'_>) -> T) -> T {

@@ -8,8 +8,8 @@ use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
     AnyPasses, Count, CountWithheld, Describe, EachPasses, ExportPuts, Fetch, Gather, GatherHits, Gathered,
-    GetDocument, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListDoubts, ListGroups,
-    ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages, Rerank,
+    GetDocument, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListChanges, ListDoubts,
+    ListGroups, ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages, Rerank,
 };
 
 use super::batches::{Job, Routes};
@@ -78,6 +78,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         |call, job| job.read(|store| store.unless_walled()?.lacked_deletes(call, job.stop)),
     );
     routes.add::<List>(Search, |call| call.view, |call, job| job.read(|store| store.list(call, job.stop)));
+    routes.add::<ListChanges>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.unless_walled()?.list_changes(call, job.stop)),
+    );
     routes.add::<ListRows>(
         Search,
         |call| call.view,

@@ -2,6 +2,7 @@
 
 mod budget;
 mod cases;
+mod changes;
 mod collapse;
 mod count;
 mod documents;

@@ -4,10 +4,13 @@
 //! mark alone proves little. A stretch has a page if it lies between the marks of that page and the next, or if it is
 //! where the opinion ends and is no longer than a page. Text before the first mark needs a citation of its page, in
 //! the caption or the filing's field. A filing with citations there has no pages but those of [one of them](super::reporters).
+//!
+//! The text of a PDF file has that file's own pages, unless its marks are those of one of its citations.
 
 use std::{borrow::Cow, ops::Range};
 
 use foldhash::HashSet;
+use tidemark_core::limits::PAGED_TEXT_START;
 
 use super::{endnotes::Endnotes, reporters::Reports};
 use crate::words::{page_mark_end, starred_end};
@@ -39,6 +42,19 @@ struct Page<'a> {
 impl<'a> Pages<'a> {
     /// `citations` are the values of the filing's field for those.
     pub fn of(text: &'a str, citations: &[&'a str], notes: &Endnotes) -> Self {
+        let marked = Self::marked(text, citations, notes);
+        if marked.reporter.is_some() || !text.starts_with(PAGED_TEXT_START) {
+            return marked;
+        }
+        let feeds = || memchr::memchr_iter(b'\x0c', text.as_bytes()).skip(1);
+        let bounds = [0].into_iter().chain(feeds()).zip(feeds().chain([text.len()])).take(MOST_MARKS);
+        let all = bounds
+            .zip(1..)
+            .map(|((start, end), number)| Page { bytes: start..end, label: format!("{number}").into() });
+        Self { all: all.collect(), reporter: None }
+    }
+
+    fn marked(text: &'a str, citations: &[&'a str], notes: &Endnotes) -> Self {
         let mut all = marks(text);
         let Some(first) = all.first() else { return Self::default() };
         let reports = Reports::of(citations, &text[..first.at]);

@@ -1,6 +1,7 @@
 //! `tidemark check-brief`.
 
 use std::{
+    env,
     fs::File,
     io::{self, Read},
     path::{Path, PathBuf},
@@ -16,9 +17,10 @@ use tidemark_client::{
     },
 };
 use tidemark_core::{Commits, limits::MAX_DRAFT_BYTES};
+use tidemark_import::documents::{Leniency, Reader, is_document};
 
 use super::{
-    output::{Format, count, table},
+    output::{Format, count, note, table},
     search::{save, stages},
 };
 
@@ -27,7 +29,7 @@ const EXCERPT_CHARACTERS: usize = 240;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The draft, as plain text or Markdown, or - for standard input
+    /// The draft, as a Word or PDF file, plain text or Markdown, or - for standard input
     file: PathBuf,
     /// Write a receipt to this new file. `tidemark receipt FILE` shows the draft's findings at any later time
     #[arg(long, value_name = "FILE")]
@@ -53,16 +55,23 @@ pub struct Args {
     client: ClientOptions,
 }
 
-fn read_draft(path: &Path) -> Result<String> {
-    let source: Box<dyn Read> =
+fn read_draft(path: &Path, is_strict: bool) -> Result<String> {
+    let mut source: Box<dyn Read> =
         if path.as_os_str() == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
     let mut bytes = Vec::new();
-    source.take(MAX_DRAFT_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-    // A PDF file can be valid UTF-8, and would then seem to cite nothing.
-    if [&b"%PDF"[..], b"PK\x03\x04", b"{\\rtf"].iter().any(|start| bytes.starts_with(start))
-        || bytes.contains(&0)
-    {
-        bail!("it is not plain text; save it as text in UTF-8, or for a PDF file run `pdftotext -layout`");
+    source.by_ref().take(MAX_DRAFT_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+    if is_document(&bytes) {
+        // A filed brief often has scanned exhibits, and a draft has changes that are yet to be accepted.
+        let reader = Reader {
+            program: env::current_exe()?,
+            leniency: Leniency { allow_gaps: true, accept_changes: true },
+        };
+        let document = reader.read(bytes.chain(source)).map_err(anyhow::Error::msg)?;
+        document.left_out.iter().for_each(|part| note(format!("Warning: the check leaves out {part}.")));
+        ensure!(!(is_strict && document.has_gaps), "--strict needs every page to be read");
+        bytes = document.text.into_bytes();
+    } else if bytes.starts_with(b"{\\rtf") || bytes.contains(&0) {
+        bail!("it is not plain text; save it as .docx, as PDF, or as text in UTF-8");
     }
     ensure!(bytes.len() <= MAX_DRAFT_BYTES, "it has over {MAX_DRAFT_BYTES} bytes; check it in parts");
     String::from_utf8(bytes).ok().context("it is not UTF-8; save it in that encoding")
@@ -71,7 +80,8 @@ fn read_draft(path: &Path) -> Result<String> {
 pub async fn run(args: Args) -> Result<()> {
     let milliseconds = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
     let request = CheckRequest {
-        text: read_draft(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?,
+        text: read_draft(&args.file, args.strict)
+            .with_context(|| format!("cannot read {}", args.file.display()))?,
         receipt: args.receipt.is_some(),
         session: args.session.map(Session),
         at: args.at,

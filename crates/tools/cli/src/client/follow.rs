@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeSet,
+    fmt::Display,
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -135,11 +136,12 @@ fn read_bookmark(path: &Path) -> Result<Option<Session>> {
     read().with_context(|| format!("cannot read the bookmark {}", path.display()))
 }
 
-fn write_bookmark(path: &Path, session: Session) -> Result<()> {
+/// A crash leaves the old place or the new.
+pub fn write_bookmark(path: &Path, place: impl Display) -> Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;
         let mut draft = tempfile::NamedTempFile::new_in(path.parent().context("it is not a file")?)?;
-        writeln!(draft, "{session}")?;
+        writeln!(draft, "{place}")?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         anyhow::Ok(())

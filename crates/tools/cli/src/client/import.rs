@@ -2,21 +2,25 @@
 
 use std::{
     collections::BTreeMap,
+    env,
     io::{self, BufWriter, Write},
-    panic, process,
+    mem, panic, process,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tidemark_client::{
-    Client, ClientOptions, Method, Request,
+    Client, ClientOptions, Loader, Method, Request,
     api::{MadeBy, MissingResponse, Status, Tokens, Vector, Withheld},
 };
 use tidemark_core::{Index, PerIndex};
-use tidemark_import::{Encode, Import, Input, Outcome, Survey, file_being_decoded};
+use tidemark_import::{
+    BadInput, Encode, Import, Input, Outcome, Parts, Survey, documents::Documents, file_being_decoded,
+};
+use tokio::task::block_in_place;
 
 use super::output::{Format, count, note, table, unless_reader_has_gone};
 use crate::models::{self, ModelFolders};
@@ -28,6 +32,10 @@ A filing is searchable only once all three indexes hold it. Unless other writers
 
 const RESUMED_ADVICE: &str = "this run finished an earlier import, and so replaced nothing that was written after that \
                               began. To replace that too, run the command once more.";
+
+const NOT_SEARCHABLE: &str = "not searchable yet";
+/// A stream may run for months.
+const MOST_EARLIER_WARNINGS: usize = 100;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,6 +61,9 @@ struct VectorArgs {
     /// On a cluster with no models, give zeros to filings that have no vectors yet, so that keyword search finds them
     #[arg(long)]
     blank_vectors: bool,
+    /// Make no vectors from the texts, since `tidemark encode --follow` or another writer does
+    #[arg(long, conflicts_with = "blank_vectors")]
+    no_vectors: bool,
     /// The model that made the files' `vector`, for a cluster that records its models
     #[arg(long, value_name = "NAME")]
     dense_model: Option<String>,
@@ -67,6 +78,12 @@ struct VectorArgs {
 }
 
 #[derive(Serialize)]
+struct Failed {
+    file: String,
+    cause: String,
+}
+
+#[derive(Default, Serialize)]
 struct Report {
     filings: u64,
     #[serde(flatten)]
@@ -75,58 +92,147 @@ struct Report {
     /// For each index that got less than all the filings: how many it lacks now, counting to 1,000.
     missing: PerIndex<u64>,
     warnings: Vec<String>,
+    /// The PDF and Word files that were not imported.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    failed: Vec<Failed>,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
     report_panics_over_damaged_files();
-    if args.dry_run {
-        return unless_reader_has_gone(print_filings(&args.input));
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(args.vectors.threads.map_or(0, usize::from))
+        .build_global()?;
+    let mut run = Run { started: Instant::now(), client: None, encode: None, report: Report::default() };
+    if args.input.files.iter().any(|file| file == "-") {
+        run.stream(&args).await?;
+    } else {
+        let reading = progress_bar("{spinner} Reading PDF and Word files: {human_pos}", 0);
+        let documents = Documents::read(&args.input, env::current_exe()?, || reading.inc(1));
+        args.input.documents =
+            Arc::new(documents.context("the files' texts can't be kept in the temporary folder")?);
+        drop(reading);
+        run.import(&args, args.input.clone()).await?;
     }
-    let (started, client) = (Instant::now(), Client::new(&args.client)?);
-    let status = client.status().await?;
-    let declared =
-        MadeBy { dense: args.vectors.dense_model.clone(), token: args.vectors.token_model.clone() };
-    let checking = progress_bar("{spinner} Checking the input: {human_pos} filings", 0);
-    let survey = args.input.survey(Some((&status, &declared)), || checking.inc(1))?;
-    drop(checking);
-
-    let encode = args.vectors.encoder(&status, &survey).await?;
-    let fed = |index| {
-        survey.content[index] == survey.filings
-            || (encode.is_some() && survey.content.keyword == survey.filings)
-    };
-    let short: Vec<_> = Index::ALL.into_iter().filter(|&index| !fed(index)).collect();
-    let progress = progress_bar("{wide_bar} {percent}% {msg}, {eta} left", survey.bytes);
-    progress.set_message(format!("0 of {} filings", survey.filings));
-    if encode.is_none() && survey.encodable > 0 {
-        let note = "The cluster has no models, so text without vectors goes to the keyword index alone.";
-        progress.suspend(|| crate::client::output::note(note));
+    let failed = &args.input.documents.failed;
+    let mut report = run.report;
+    report.failed =
+        failed.iter().map(|bad| Failed { file: bad.place.to_string(), cause: bad.cause.clone() }).collect();
+    if !args.dry_run {
+        args.output.print(&report, Report::describe)?;
     }
-    let import = Import {
-        client: client.clone(),
-        status: status.clone(),
-        input: args.input,
-        survey: survey.clone(),
-        encode,
-        // The survey has checked what the user declared against these.
-        made_by: (status.models)
-            .map(|it| MadeBy { dense: Some(it.dense.fingerprint), token: Some(it.token.fingerprint) }),
-        bookmarks: models::cache("imports"),
-        history: models::cache("import-history"),
-        patience: args.patience,
-        progress,
-    };
-    let outcome = import.run().await?;
-
-    let (seconds, missing) = (started.elapsed().as_secs_f64(), PerIndex::default());
-    let mut report =
-        Report { filings: survey.filings, outcome, seconds, missing, warnings: survey.warnings.clone() };
-    report.warn_of_losses(&survey);
-    report.warn_of_gaps(&client, &short, survey.encodable > 0).await;
-    args.output.print(&report, Report::describe)?;
-    let checks = [check_none_lost(&report.outcome), check_none_withheld(&report.outcome.withheld)];
+    let checks = [
+        check_none_failed(failed),
+        check_none_lost(&report.outcome),
+        check_none_withheld(&report.outcome.withheld),
+    ];
     let failures = Vec::from_iter(checks.into_iter().filter_map(|check| Some(check.err()?.to_string())));
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+/// What the parts of a stream share.
+struct Run {
+    started: Instant,
+    client: Option<Client>,
+    encode: Option<Encode>,
+    report: Report,
+}
+
+impl Run {
+    async fn stream(&mut self, args: &Args) -> Result<()> {
+        ensure!(args.input.files.len() == 1, "standard input can't be imported together with files");
+        ensure!(
+            args.input.format.is_none_or(|it| it == tidemark_import::Format::Jsonl),
+            "standard input must be JSON Lines"
+        );
+        if !args.dry_run {
+            // A wrong address must not wait for the first line.
+            self.client.insert(Client::new(&args.client)?).status().await?;
+        }
+        let (mut parts, mut is_empty) = (Parts::of(io::stdin()), true);
+        while let Some(part) =
+            block_in_place(|| parts.next_part()).context("standard input can't be read or kept")?
+        {
+            let saved = Some(part.lines_before).filter(|_| part.follows_filings && !args.dry_run);
+            let input =
+                Input { files: vec!["standard input".into()], piped: Some(part), ..args.input.clone() };
+            self.import(args, input).await.map_err(|error| match saved {
+                Some(lines) => {
+                    error.context(format!("the input is saved through line {lines}. Of the next part"))
+                }
+                None => error,
+            })?;
+            is_empty = false;
+        }
+        ensure!(!is_empty, tidemark_import::Error::Empty);
+        Ok(())
+    }
+
+    async fn import(&mut self, args: &Args, input: Input) -> Result<()> {
+        if args.dry_run {
+            return unless_reader_has_gone(print_filings(&input));
+        }
+        let client = self.client.take().map_or_else(|| Client::new(&args.client), Ok)?;
+        self.client = Some(client.clone());
+        // A stream that has begun outlasts a short outage.
+        let status = match self.report.filings {
+            0 => client.status().await?,
+            _ => Loader::new(client.clone(), args.patience).status().await?,
+        };
+        let declared =
+            MadeBy { dense: args.vectors.dense_model.clone(), token: args.vectors.token_model.clone() };
+        let checking = progress_bar("{spinner} Checking the input: {human_pos} filings", 0);
+        let survey = input.survey(Some((&status, &declared)), || checking.inc(1))?;
+        drop(checking);
+
+        if self.encode.is_none() {
+            self.encode = args.vectors.encoder(&status, &survey).await?;
+        }
+        let encode = self.encode.clone().filter(|_| survey.encodable > 0);
+        let fed = |index| {
+            survey.content[index] == survey.filings
+                || (encode.is_some() && survey.content.keyword == survey.filings)
+        };
+        let short: Vec<_> = Index::ALL.into_iter().filter(|&index| !fed(index)).collect();
+        let progress = progress_bar("{wide_bar} {percent}% {msg}, {eta} left", survey.bytes);
+        progress.set_message(format!("0 of {} filings", survey.filings));
+        if status.models.is_none() && encode.is_none() && survey.encodable > 0 && self.report.filings == 0 {
+            let note = "The cluster has no models, so text without vectors goes to the keyword index alone.";
+            progress.suspend(|| crate::client::output::note(note));
+        }
+        let import = Import {
+            client: client.clone(),
+            status: status.clone(),
+            input,
+            survey: survey.clone(),
+            encode,
+            // The survey has checked what the user declared against these.
+            made_by: (status.models)
+                .map(|it| MadeBy { dense: Some(it.dense.fingerprint), token: Some(it.token.fingerprint) }),
+            bookmarks: models::cache("imports"),
+            history: models::cache("import-history"),
+            patience: args.patience,
+            progress,
+        };
+        let outcome = import.run().await?;
+
+        let (seconds, warnings) = (self.started.elapsed().as_secs_f64(), survey.warnings.clone());
+        let mut report = Report { filings: survey.filings, outcome, seconds, warnings, ..Report::default() };
+        report.warn_of_losses(&survey);
+        report.warn_of_gaps(&client, &short, survey.encodable > 0 && !args.vectors.no_vectors).await;
+        report.add_earlier(mem::take(&mut self.report));
+        self.report = report;
+        Ok(())
+    }
+}
+
+fn check_none_failed(failed: &[BadInput]) -> Result<()> {
+    let list = String::from_iter(failed.iter().map(|bad| format!("\n  {bad}")));
+    ensure!(
+        failed.is_empty(),
+        "all else is done, but {} could not be read:{list}",
+        count(failed.len() as u64, "file")
+    );
     Ok(())
 }
 
@@ -180,19 +286,18 @@ pub fn progress_bar(template: &str, length: u64) -> ProgressBar {
 }
 
 impl VectorArgs {
-    async fn encoder(self, status: &Status, survey: &Survey) -> Result<Option<Encode>> {
+    async fn encoder(&self, status: &Status, survey: &Survey) -> Result<Option<Encode>> {
         ensure!(
             !(self.blank_vectors && status.models.is_some()),
             "this cluster has models, and would rank filings with blank vectors last; leave --blank-vectors out"
         );
-        rayon::ThreadPoolBuilder::new().num_threads(self.threads.map_or(0, usize::from)).build_global()?;
         let blank = (
             Vector(vec![0.0; status.dense_dims]),
             Tokens::new(vec![0.0; status.token_dims], status.token_dims),
         );
         Ok(match &status.models {
-            _ if survey.encodable == 0 => None,
-            Some(models) => Some(self.folders.open(models.clone()).await?.filings),
+            _ if survey.encodable == 0 || self.no_vectors => None,
+            Some(models) => Some(self.folders.clone().open(models.clone()).await?.filings),
             None if self.blank_vectors => Some(Arc::new(move |_| Ok(blank.clone()))),
             None => None,
         })
@@ -200,9 +305,29 @@ impl VectorArgs {
 }
 
 impl Report {
+    /// What the indexes lacked after a stream's earlier parts may have come since.
+    fn add_earlier(&mut self, earlier: Self) {
+        let (own, outcome) = (&mut self.outcome, earlier.outcome);
+        self.filings += earlier.filings;
+        own.resumed_after += outcome.resumed_after;
+        for index in Index::ALL {
+            own.written[index] += outcome.written[index];
+            own.superseded[index] += outcome.superseded[index];
+        }
+        own.lost.extend(outcome.lost);
+        own.withheld.extend(outcome.withheld);
+        own.session = own.session.merge(outcome.session);
+        let lasting = earlier.warnings.into_iter().filter(|warning| !warning.starts_with(NOT_SEARCHABLE));
+        self.warnings.splice(..0, lasting.take(MOST_EARLIER_WARNINGS));
+    }
+
     fn warn_of_losses(&mut self, survey: &Survey) {
         for (number, noun, what) in [
-            (survey.other_files, "file", "skipped: in a folder, only .txt and .md files are read"),
+            (
+                survey.other_files,
+                "file",
+                "skipped: in a folder, only .txt and .md files are read, and the .pdf and .docx files that have no .txt beside them",
+            ),
             (survey.empty, "filing", "had no text"),
             (
                 survey.replaced.texts(),
@@ -240,7 +365,7 @@ impl Report {
             self.missing[index] = number;
             if number > 0 {
                 let (over, filings) = (if has_more { "over " } else { "" }, count(number, "filing"));
-                self.warnings.push(format!("not searchable yet: the {index} index lacks {over}{filings}."));
+                self.warnings.push(format!("{NOT_SEARCHABLE}: the {index} index lacks {over}{filings}."));
             }
         }
         if let Some(last) =

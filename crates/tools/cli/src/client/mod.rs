@@ -4,6 +4,7 @@ mod audit_log;
 pub mod check;
 pub mod check_brief;
 mod doubts;
+pub mod encode;
 pub mod erase;
 pub mod fields;
 mod filter;

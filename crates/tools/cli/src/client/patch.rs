@@ -117,7 +117,7 @@ pub async fn run(args: Args) -> Result<()> {
             failure.lock().get_or_insert(error);
         }
     };
-    stream::iter(batches).for_each_concurrent(BATCHES_IN_FLIGHT, |batch| save_unless_failed(batch)).await;
+    stream::iter(batches).for_each_concurrent(BATCHES_IN_FLIGHT, &save_unless_failed).await;
     let report = report.into_inner();
     if let Some(error) = failure.into_inner() {
         let saved = format!("{} of {} patches are known to be saved", report.patched, ops.len());

@@ -75,7 +75,7 @@ async fn each_citation_quotation_and_page_of_a_draft_is_judged() {
     assert_eq!(desk.json(&cluster, "check-brief draft.txt").await["citations"], answer["citations"]);
     assert_says(&desk.run(&cluster, "check-brief draft.txt --strict").await.unwrap_err(), &["4 citations"]);
     std::fs::write(desk.path().join("draft.pdf"), "%PDF-1.7").unwrap();
-    assert_says(&desk.run(&cluster, "check-brief draft.pdf").await.unwrap_err(), &["not plain text"]);
+    assert_says(&desk.run(&cluster, "check-brief draft.pdf").await.unwrap_err(), &["cut short"]);
 }
 
 #[tokio::test]

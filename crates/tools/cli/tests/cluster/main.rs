@@ -15,10 +15,13 @@ mod commands;
 mod cursors;
 mod deciding;
 mod earlier_readings;
+#[cfg(feature = "encoder")]
+mod encoding;
 mod erasure;
 mod exhaustive;
 mod failover;
 mod faults;
+mod feeding;
 mod harness;
 mod holds;
 mod imports;

@@ -9,7 +9,7 @@ use crate::{
     harness::*,
 };
 
-async fn start() -> (Cluster, Encoder, Desk) {
+pub async fn start() -> (Cluster, Encoder, Desk) {
     let folder = |name| format!("{}/../encoder/tests/models/{name}", env!("CARGO_MANIFEST_DIR"));
     let encoder = Library::default().choose(&folder("sentence"), &folder("colbert")).unwrap();
     let settings = Settings { dense_dims: 36, token_dims: 20, models: Some(encoder.models()), ..SETTINGS };

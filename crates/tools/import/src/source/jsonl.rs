@@ -15,7 +15,8 @@ use super::{MAX_ROW_BYTES, Reader, Rows, damaged, decode};
 use crate::{Input, Place, filing::Row, options::column_name, value};
 
 pub fn rows(reader: Reader, file: Place, input: &Input) -> Rows<'_> {
-    let (mut reader, mut bytes, mut number) = (Some(reader), Vec::new(), 0);
+    let (mut reader, mut bytes, mut number) =
+        (Some(reader), Vec::new(), input.piped.as_ref().map_or(0, |part| part.lines_before));
     Box::new(iter::from_fn(move || {
         loop {
             number += 1;

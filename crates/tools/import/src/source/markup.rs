@@ -13,6 +13,7 @@ mod writer;
 
 use html5gum::{Token, Tokenizer};
 
+pub use self::style::{Font, Numerals};
 use self::tags::Tags;
 use crate::{Input, error::excerpt, options::Markup};
 

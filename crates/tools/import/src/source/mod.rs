@@ -8,6 +8,7 @@ mod jsonl;
 pub mod markup;
 #[cfg(feature = "parquet")]
 mod parquet;
+mod piped;
 mod records;
 mod table;
 mod table_logs;
@@ -24,7 +25,12 @@ use tidemark_core::limits::MAX_BATCH_BYTES;
 use tokio::sync::mpsc;
 
 use self::folders::FolderColumns;
-pub use self::{decoding::file_being_decoded, jsonl::parse_fields, text::other_files};
+pub use self::{
+    decoding::file_being_decoded,
+    jsonl::parse_fields,
+    piped::{Part, Parts},
+    text::{document_files, other_files},
+};
 use crate::{
     BadInput, Filing, Format, Input, Place,
     filing::Row,
@@ -37,6 +43,8 @@ const MAX_ROW_BYTES: u64 = MAX_BATCH_BYTES as u64;
 /// What one group may hold, apart from its last filing.
 const GROUP_BYTES: usize = 16 << 20;
 const GROUP_FILINGS: usize = 2000;
+
+const BUFFER_BYTES: usize = 256 << 10;
 
 type Reader = BufReader<Box<dyn Read>>;
 
@@ -51,7 +59,10 @@ impl Input {
             let rows = self.rows(path).unwrap_or_else(|bad| Box::new(iter::once(Err(bad))));
             rows.map(move |row| {
                 let (place, row) = row?;
-                Ok(Filing { is_whole_file, ..Filing::new(row, self, place)? })
+                // It is no markup, whatever signs it has.
+                let text = self.documents.text(&place.file).transpose().map_err(|error| place.bad(error))?;
+                let filing = Filing::new(row, self, place)?;
+                Ok(Filing { is_whole_file, text: text.or(filing.text), ..filing })
             })
         })
     }
@@ -107,6 +118,9 @@ impl Input {
                 0,
                 "--replace is for text files, and a row always replaces the filing with its id and revision; leave it out",
             ),
+            _ if self.allow_gaps && !formats.contains(&Format::Text) => {
+                (0, "--allow-gaps is for PDF and Word files, and there is none; leave it out")
+            }
             _ if self.time_zone.is_some() && !formats.contains(&Format::Parquet) => {
                 (0, "--time-zone is for Parquet, and no file is read as that; leave it out")
             }
@@ -130,14 +144,25 @@ impl Input {
     }
 
     fn format_of(&self, path: &Path) -> Option<Format> {
-        if path.is_dir() { Some(Format::Text) } else { self.format.or(format_of(path)) }
+        match self.piped {
+            Some(_) => Some(Format::Jsonl),
+            None if path.is_dir() => Some(Format::Text),
+            None => self.format.or(format_of(path)),
+        }
     }
 
     fn rows<'a>(&'a self, path: &'a Path) -> Result<Rows<'a>, BadInput> {
         let place = Place::file(path);
+        if let Some(part) = &self.piped {
+            return Ok(jsonl::rows(
+                BufReader::with_capacity(BUFFER_BYTES, Box::new(part.reader())),
+                place,
+                self,
+            ));
+        }
         let metadata = path.metadata().map_err(|error| place.bad(error))?;
         if !metadata.is_dir() && !metadata.is_file() {
-            return Err(place.bad("the input is read twice, so it must be a file or a folder, not a pipe"));
+            return Err(place.bad("the input is read twice, so it must be a file or a folder, not a pipe; - reads JSON Lines from one"));
         }
         if self.format_of(path) != Some(Format::Text) {
             table_logs::check(path)?;
@@ -161,7 +186,7 @@ impl Input {
             Some(Format::Parquet) => Err(place.bad("this tidemark was built without the `parquet` feature")),
             Some(Format::Text) => Ok(text::rows(path, self)),
             None => Err(place
-                .bad("its name does not end in .jsonl, .csv, .tsv, .parquet, .txt or .html; give --format")),
+                .bad("its name does not end in .jsonl, .csv, .tsv, .parquet, .pdf, .docx, .txt or .html; give --format")),
         }
     }
 }
@@ -176,7 +201,7 @@ fn format_of(path: &Path) -> Option<Format> {
         "csv" | "tsv" => Some(Format::Csv),
         "parquet" => Some(Format::Parquet),
         "txt" | "md" => Some(Format::Text),
-        _ => is_html(path).then_some(Format::Text),
+        _ => (is_html(path) || is_document(path)).then_some(Format::Text),
     }
 }
 
@@ -185,11 +210,16 @@ fn is_html(path: &Path) -> bool {
     [".html", ".htm"].iter().any(|ending| compression::plain_name(&name).ends_with(ending))
 }
 
-fn open(place: &Place) -> Result<Reader, BadInput> {
+fn is_document(path: &Path) -> bool {
+    let name = lower_case_name(path);
+    [".pdf", ".docx"].iter().any(|ending| compression::plain_name(&name).ends_with(ending))
+}
+
+pub fn open(place: &Place) -> Result<Reader, BadInput> {
     let file = File::open(&place.file).map_err(|error| place.bad(error))?;
     let bytes =
         compression::contents(file, &lower_case_name(&place.file)).map_err(|error| place.bad(error))?;
-    Ok(BufReader::with_capacity(256 << 10, bytes))
+    Ok(BufReader::with_capacity(BUFFER_BYTES, bytes))
 }
 
 /// A reader must not be read after it has failed: a decoder may then report a clean end, or never return.

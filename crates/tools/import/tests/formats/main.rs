@@ -6,7 +6,10 @@ mod lists;
 mod markup;
 #[cfg(feature = "parquet")]
 mod parquet_files;
+mod pdf_files;
 mod tables;
+mod typeset;
+mod word_files;
 
 use std::{fs, io::Write, path::Path};
 
@@ -148,7 +151,7 @@ fn a_folder_gives_a_filing_for_each_text_file() {
     let folder = tempfile::tempdir().unwrap();
     fs::create_dir(folder.path().join("ca1")).unwrap();
     for (name, text) in
-        [("ca1/Doe v. Roe.txt", "\u{feff}One.\r\nTwo.\r\n\r\n"), ("scan.pdf", "x"), (".hidden.txt", "x")]
+        [("ca1/Doe v. Roe.txt", "\u{feff}One.\r\nTwo.\r\n\r\n"), ("scan.tif", "x"), (".hidden.txt", "x")]
     {
         fs::write(folder.path().join(name), text).unwrap();
     }

@@ -25,6 +25,7 @@ pub(super) use attempt::{part, star_page};
 pub(super) use citations::cases_at;
 pub(super) use roles::roles_at;
 use signature::{Signer, check_unsigned};
+pub(super) use since::is_own_commit;
 
 use super::{reading::Reading, shown::Citable};
 use crate::{

@@ -26,7 +26,7 @@ pub async fn check(views: &Views, request: &mut SearchRequest) -> Result<Option<
             newest[index]
         )));
     }
-    if since.iter().all(|(index, &commit)| is_own(&seen.terms, index, commit)) {
+    if since.iter().all(|(index, &commit)| is_own_commit(&seen.terms, index, commit)) {
         return Ok(None);
     }
     // The cursor of a list that began before the loss is bound to the old `since`.
@@ -53,7 +53,7 @@ pub fn voids_since(warning: &Warning) -> bool {
 }
 
 /// Whether a number, as clients count, is 0 or that of a commit on the way to the newest.
-fn is_own(terms: &ReadTerms, index: Index, outer: Commit) -> bool {
+pub fn is_own_commit(terms: &ReadTerms, index: Index, outer: Commit) -> bool {
     let inner = terms.numbering.inner(index, outer);
     terms.numbering.outer(index, inner) == outer && !terms.is_lost(index, inner)
 }

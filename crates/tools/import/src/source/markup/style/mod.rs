@@ -23,13 +23,13 @@ use self::{
     counters::{Counters, Place},
     css::{Declaration, Sheets, Target},
     effects::{Display, Effect, Side, WORD_GAP_PIXELS},
-    numbers::{Items, Numerals},
+    numbers::Items,
     office::OfficeStyles,
     overlaps::{Loose, Overlaps},
     setting::{Rank, Setting, Shape, Style},
     tree::Syntax,
 };
-pub use self::{fonts::Font, hints::is_unshown};
+pub use self::{fonts::Font, hints::is_unshown, numbers::Numerals};
 use super::{
     Fault,
     events::{Event, attribute},

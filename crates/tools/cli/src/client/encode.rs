@@ -1,0 +1,396 @@
+//! `tidemark encode`: a writer that makes vectors from the keyword index's texts.
+//!
+//! It works in rounds, each of which lists the changes since the last. After a round every vector is of its filing's text at that
+//! round's commit, or of a later one, and only then does the watermark move. The first round lists every filing, and trusts a
+//! vector of the text's own revision.
+
+use std::{
+    collections::HashMap,
+    fs, io,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tidemark_client::{
+    Client, ClientOptions, Error, Loader,
+    api::{
+        ChangedDocument, ChangesRequest, ChangesResponse, ErrorCode, MadeBy, Op, ReadRequest, Session,
+        WriteRequest,
+    },
+};
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision};
+use tidemark_import::Encode;
+
+use super::{
+    follow::write_bookmark,
+    output::{Format, count, note},
+};
+use crate::models::{self, ModelFolders};
+
+/// For one call. A follower then begins its page again.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Between rounds that find nothing. An idle index commits about as often.
+const IDLE_PAUSE: Duration = Duration::from_millis(200);
+const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+/// An old bookmark of an idle cluster costs nothing, and a sync does.
+const IDLE_BOOKMARK_AGE: Duration = Duration::from_secs(60);
+/// Usually a few megabytes.
+const TEXTS_A_READ: usize = 100;
+/// A few seconds' work for a thread, so that filings become searchable as it goes.
+const TEXT_BYTES_PER_THREAD: usize = 32 << 10;
+/// 64 MB for a round.
+const MOST_REMEMBERED: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The indexes to fill. If one model makes both kinds of vector, one process fills both at the cost of one
+    #[arg(long, value_name = "dense|token,…", value_delimiter = ',', value_parser = vector_index, default_value = "dense,token")]
+    index: Vec<Index>,
+    /// Keep running, and pass on the keyword index's watermark
+    #[arg(long, short)]
+    follow: bool,
+    /// The name under which it sends watermarks
+    #[arg(long, value_name = "NAME", default_value = "encode", requires = "follow")]
+    writer: String,
+    /// Where it keeps its place [default: in the cache]
+    #[arg(long, value_name = "FILE")]
+    bookmark: Option<PathBuf>,
+    /// How many threads encode text [default: one for each core]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    #[command(flatten)]
+    folders: ModelFolders,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+fn vector_index(name: &str) -> Result<Index> {
+    name.parse().ok().filter(|&index| index != Index::Keyword).context("it is dense or token")
+}
+
+/// How far the work has come. Its commits mean nothing to another cluster, or for other indexes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Bookmark {
+    cluster: String,
+    indexes: Vec<Index>,
+    since: Commit,
+    /// Where the round under way will end. A round that begins again keeps it, since it may have skipped some filings.
+    through: Option<Commit>,
+    cursor: Option<String>,
+    /// The cluster must still have these commits of the vector indexes.
+    written: Commits,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    encoded: u64,
+    /// The ids of the texts that the model refused.
+    failed: Vec<String>,
+    session: Session,
+}
+
+/// A hash of each text that a round has made vectors of. None if those are not all known.
+type Remembered = Option<HashMap<DocKey, DocKey>>;
+
+struct Text {
+    id: String,
+    revision: Revision,
+    text: String,
+}
+
+struct Encoder {
+    client: Client,
+    encode: Encode,
+    made_by: MadeBy,
+    writer: Option<String>,
+    file: PathBuf,
+    bookmark: Bookmark,
+    bookmarked: Instant,
+    this_round: Remembered,
+    last_round: Remembered,
+    report: Report,
+}
+
+pub async fn run(mut args: Args) -> Result<()> {
+    args.index.sort();
+    args.index.dedup();
+    let client = Client::new(&args.client)?;
+    let status = client.status().await?;
+    let models = status
+        .models
+        .context("this cluster has no models to make vectors with; see `tidemark up --models`")?;
+    let name =
+        format!("{}-{}", status.cluster, Vec::from_iter(args.index.iter().map(Index::to_string)).join("-"));
+    let in_cache = || Some(models::cache("encode")?.join(name));
+    let file = args.bookmark.or_else(in_cache).context("there is no home folder; give --bookmark")?;
+    let fresh = Bookmark { cluster: status.cluster, indexes: args.index, ..Bookmark::default() };
+    let saved = match fs::read(&file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => anyhow::Ok(None),
+        bytes => {
+            bytes.map_err(Into::into).and_then(|bytes| Ok(Some(serde_json::from_slice::<Bookmark>(&bytes)?)))
+        }
+    };
+    let saved = saved.with_context(|| format!("cannot read the bookmark {}", file.display()))?;
+    let saved = saved.filter(|it| (&it.cluster, &it.indexes) == (&fresh.cluster, &fresh.indexes));
+    file.parent().map(fs::create_dir_all).transpose().context("cannot make the bookmark's folder")?;
+
+    rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
+    let made_by = MadeBy {
+        dense: Some(models.dense.fingerprint.clone()),
+        token: Some(models.token.fingerprint.clone()),
+    };
+    let loaded = args.folders.open(models).await?;
+    let mut encoder = Encoder {
+        client,
+        encode: match fresh.indexes[..] {
+            [index] => (loaded.filings_for)(index),
+            _ => loaded.filings,
+        },
+        made_by,
+        writer: args.follow.then_some(args.writer),
+        file,
+        this_round: saved.is_none().then(HashMap::new),
+        last_round: None,
+        bookmark: saved.unwrap_or(fresh),
+        bookmarked: Instant::now(),
+        report: Report::default(),
+    };
+    encoder.work().await?;
+    let report = encoder.report;
+    args.format.print(&report, |it| format!("Encoded {}.", count(it.encoded, "filing")))?;
+    anyhow::ensure!(
+        report.failed.is_empty(),
+        "{} could not be encoded",
+        count(report.failed.len() as u64, "filing")
+    );
+    Ok(())
+}
+
+impl Encoder {
+    /// One round, or with a writer's name all that will ever come.
+    async fn work(&mut self) -> Result<()> {
+        let (mut is_failing, mut has_caught_up) = (false, false);
+        loop {
+            let (before, is_resumed) = (self.report.encoded, self.bookmark.through.is_some());
+            let error = match self.round().await {
+                Ok(()) if self.writer.is_none() && !is_resumed => return Ok(()),
+                Ok(()) => {
+                    if self.writer.is_some() && (is_failing || !has_caught_up) {
+                        note(format!(
+                            "Up to date, after {}. Following.",
+                            count(self.report.encoded, "filing")
+                        ));
+                    }
+                    (is_failing, has_caught_up) = (false, true);
+                    if self.report.encoded == before {
+                        tokio::time::sleep(IDLE_PAUSE).await;
+                    }
+                    continue;
+                }
+                Err(error) => error,
+            };
+            match error.downcast_ref::<Error>() {
+                Some(Error::Refused { error, .. })
+                    if error.unknown_session || error.code == ErrorCode::ViewExpired =>
+                {
+                    note("The cluster has lost some commits, so every filing is compared again.");
+                    let Bookmark { cluster, indexes, .. } = std::mem::take(&mut self.bookmark);
+                    (self.bookmark, self.this_round) =
+                        (Bookmark { cluster, indexes, ..Bookmark::default() }, None);
+                }
+                Some(cause) if cause.is_transient() && self.writer.is_some() => {
+                    if !std::mem::replace(&mut is_failing, true) {
+                        note(format!("{cause}\nTrying again, with nothing missed."));
+                    }
+                    // A write that got no answer may have been saved.
+                    self.this_round = None;
+                }
+                _ => return Err(error),
+            }
+            tokio::time::sleep(FAILURE_PAUSE).await;
+        }
+    }
+
+    async fn round(&mut self) -> Result<()> {
+        loop {
+            let request = ChangesRequest { since: self.bookmark.since, cursor: self.bookmark.cursor.clone() };
+            let page = self.client.changes(&request).await?;
+            let through = *self.bookmark.through.get_or_insert(page.through);
+            let is_first = request.since == Commit::ZERO || page.unknown_since;
+            let has_work = !page.documents.is_empty();
+            if has_work {
+                if is_first {
+                    self.save_bookmark()?;
+                }
+                self.fill(&page, is_first).await?;
+            }
+            let is_last = page.cursor.is_none();
+            if is_last {
+                // Even with no watermark to send, this shows whether the cluster still has what was written.
+                self.write_empty(Some(&page).filter(|page| page.through == through)).await?;
+                (self.bookmark.since, self.bookmark.through) = (through, None);
+                self.last_round = self.this_round.replace(HashMap::new());
+            }
+            self.bookmark.cursor = page.cursor;
+            if has_work || self.writer.is_none() || self.bookmarked.elapsed() > IDLE_BOOKMARK_AGE {
+                self.save_bookmark()?;
+            }
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    fn save_bookmark(&mut self) -> Result<()> {
+        self.bookmarked = Instant::now();
+        write_bookmark(&self.file, serde_json::to_string(&self.bookmark)?)
+    }
+
+    /// Makes an empty write to each index, with the watermark that a last page gives.
+    async fn write_empty(&mut self, last_page: Option<&ChangesResponse>) -> Result<(), Error> {
+        let (writer, page) = self.writer.clone().zip(last_page).unzip();
+        let empty = async |index| {
+            let session =
+                Commits::from_fn(|it| if it == index { self.bookmark.written[index] } else { Commit::ZERO });
+            let write = WriteRequest {
+                writer: writer.clone(),
+                complete_through: page.map(|page| page.complete_through),
+                clock_lead_ms: page.map(|page| page.clock_lead_ms),
+                session: Some(Session(session)),
+                ..WriteRequest::default()
+            };
+            Ok::<_, Error>(self.client.deliver(index, &write, PATIENCE).await?.response.session)
+        };
+        for session in
+            futures::future::try_join_all(self.bookmark.indexes.iter().map(|&index| empty(index))).await?
+        {
+            self.bookmark.written = self.bookmark.written.merge(session.0);
+        }
+        self.report.session = Session(self.bookmark.written);
+        Ok(())
+    }
+
+    async fn fill(&mut self, page: &ChangesResponse, is_first: bool) -> Result<()> {
+        let indexes = self.bookmark.indexes.clone();
+        let least = |it: &ChangedDocument| indexes.iter().map(|&index| it.revisions[index]).min().flatten();
+        let is_wanted = |it: &&ChangedDocument| {
+            least(it) < it.revisions.keyword || (!is_first && least(it) == it.revisions.keyword)
+        };
+        let wanted = Vec::from_iter(page.documents.iter().filter(is_wanted));
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        // The stamps come before the texts are read, so that no vector of an older text beats one of a later text.
+        self.write_empty(None).await?;
+        let loader = Loader::new(self.client.clone(), PATIENCE)
+            .with_stamps_up_to(self.bookmark.written.map(|&it| Some(it)));
+        for changed in wanted.chunks(TEXTS_A_READ) {
+            let session = Commits { keyword: page.through, ..Commits::default() };
+            let ids = changed.iter().map(|it| it.id.clone()).collect();
+            let mut texts = self
+                .read(ids, ReadRequest { session: Some(Session(session)), ..ReadRequest::default() })
+                .await?;
+            let vectors = HashMap::<_, _>::from_iter(changed.iter().map(|it| (&it.id, least(it))));
+            let has_vectors = |it: &Text| vectors[&it.id] == Some(it.revision);
+            let sources = self.sources(texts.iter().filter(|it| has_vectors(it))).await?;
+            texts.retain(|it| {
+                !has_vectors(it) || sources.get(&DocKey::of(&it.id)) != Some(&DocKey::of(&it.text))
+            });
+            while !texts.is_empty() {
+                let (enough, mut bytes) = (TEXT_BYTES_PER_THREAD * rayon::current_num_threads(), 0);
+                let fills = |it: &Text| {
+                    bytes += it.text.len();
+                    bytes >= enough
+                };
+                let fitting = texts.iter().position(fills).map_or(texts.len(), |last| last + 1);
+                self.encode_and_save(&loader, texts.drain(..fitting).collect()).await?;
+            }
+        }
+        Ok(loader.finish().await?)
+    }
+
+    /// Hashes of the texts that these filings' vectors were made of, where that can be told. A patch then costs no encoding.
+    async fn sources(&self, filings: impl Iterator<Item = &Text>) -> Result<HashMap<DocKey, DocKey>, Error> {
+        let (mut sources, mut older) = (HashMap::new(), HashMap::new());
+        let Some((this_round, last_round)) = self.this_round.as_ref().zip(self.last_round.as_ref()) else {
+            return Ok(sources);
+        };
+        for filing in filings {
+            let key = DocKey::of(&filing.id);
+            match this_round.get(&key).or(last_round.get(&key)) {
+                Some(&source) => drop(sources.insert(key, source)),
+                None => drop(older.insert(filing.id.clone(), filing.revision)),
+            }
+        }
+        let earlier = ReadRequest { at: Some(self.bookmark.since), ..ReadRequest::default() };
+        match self.read(older.keys().cloned().collect(), earlier).await {
+            Ok(texts) => {
+                let of_same_revision = texts.into_iter().filter(|it| older[&it.id] == it.revision);
+                sources.extend(of_same_revision.map(|it| (DocKey::of(&it.id), DocKey::of(&it.text))));
+            }
+            Err(error) if error.code() == Some(ErrorCode::ViewExpired) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(sources)
+    }
+
+    /// It leaves out the filings that are sealed or withheld by now.
+    async fn read(&self, ids: Vec<String>, terms: ReadRequest) -> Result<Vec<Text>, Error> {
+        let (mut texts, mut rest, mut step) = (Vec::new(), &ids[..], ids.len());
+        while !rest.is_empty() {
+            let (ids, later) = rest.split_at(step.min(rest.len()));
+            match self.client.read(Index::Keyword, &ReadRequest { ids: ids.to_vec(), ..terms.clone() }).await
+            {
+                Err(error) if error.status() == Some(413) && ids.len() > 1 => step = ids.len() / 2,
+                read => {
+                    let held = read?.documents.into_iter();
+                    texts.extend(
+                        held.filter_map(|it| {
+                            Some(Text { revision: it.revision?, text: it.text?, id: it.id })
+                        }),
+                    );
+                    rest = later;
+                }
+            }
+        }
+        Ok(texts)
+    }
+
+    async fn encode_and_save(&mut self, loader: &Loader, texts: Vec<Text>) -> Result<()> {
+        let encode = self.encode.clone();
+        let work = move || {
+            Vec::from_par_iter(texts.into_par_iter().with_max_len(1).map(|it| (encode(&it.text), it)))
+        };
+        let (mut ops, mut encoded) = (PerIndex::<Vec<Op>>::default(), 0);
+        for (made, Text { id, revision, text }) in tokio::task::spawn_blocking(work).await? {
+            match made {
+                Ok((vector, tokens)) => {
+                    self.this_round.take_if(|all| all.len() >= MOST_REMEMBERED);
+                    self.this_round.as_mut().map(|all| all.insert(DocKey::of(&id), DocKey::of(&text)));
+                    ops.dense.push(Op::put_vector(&id, revision, vector.0));
+                    ops.token.push(Op::put_tokens(id, revision, tokens));
+                    encoded += 1;
+                }
+                Err(cause) => {
+                    note(format!("Warning: {id:?} could not be encoded: {cause}"));
+                    self.report.failed.extend(self.writer.is_none().then_some(id));
+                }
+            }
+        }
+        let writes = self.bookmark.indexes.iter().map(|&index| {
+            let write =
+                WriteRequest { models: Some(self.made_by.clone()), ..std::mem::take(&mut ops[index]).into() };
+            loader.load(index, write)
+        });
+        for loaded in futures::future::try_join_all(writes).await? {
+            self.bookmark.written = self.bookmark.written.merge(loaded.session.0);
+        }
+        self.report.encoded += encoded;
+        Ok(())
+    }
+}

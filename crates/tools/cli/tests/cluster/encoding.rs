@@ -1,0 +1,135 @@
+//! `tidemark encode`, and the list of changes that it follows.
+
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tidemark_encoder::Encoder;
+
+use crate::{harness::*, models::start};
+
+fn text(id: &str, revision: u64, text: &str) -> Value {
+    json!({"op": "put", "id": id, "revision": revision, "text": text, "fields": {"docket": id}})
+}
+
+/// Whether the dense index has the vector of this text.
+async fn has(cluster: &Cluster, encoder: &Encoder, id: &str, text: &str) -> Option<()> {
+    let held = cluster.read("dense", json!({"ids": [id]})).await;
+    let (held, own) = (held["documents"][0]["vector"].as_array()?, encoder.filing(text).unwrap().vector);
+    held.iter()
+        .zip(own)
+        .all(|(held, own)| (held.as_f64().unwrap() - f64::from(own)).abs() < 0.01)
+        .then_some(())
+}
+
+#[tokio::test]
+async fn a_follower_fills_its_index_passes_on_the_watermark_and_resumes_after_a_kill() {
+    let (cluster, encoder, desk) = start().await;
+    let follow = |index| {
+        desk.command(&cluster, &format!("encode --follow --index {index} --threads 1"))
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
+    };
+    let delivered = async |ops: Value, time: &str| {
+        let stamp = cluster.write("keyword", json!([])).await["commit"].take();
+        let batch = json!({"ops": ops, "stamp": stamp, "writer": "court", "complete_through": time});
+        cluster.try_write("keyword", batch).await.unwrap();
+    };
+    let reaches = async |index: &str, time: &str| {
+        let has_it = async || {
+            (cluster.get("/v1/status").await.ok()?["indexes"][index]["source_time"] == time).then_some(())
+        };
+        eventually("the watermark is passed on", has_it).await;
+    };
+    let times = [1, 2, 3].map(|day| format!("2020-01-0{day}T00:00:00.000Z"));
+    delivered(
+        json!([text("a", 1, "water rights"), text("b", 1, "search warrant"), text("c", 1, "")]),
+        &times[0],
+    )
+    .await;
+    let mut dense = follow("dense");
+    reaches("dense", &times[0]).await;
+    assert!(has(&cluster, &encoder, "a", "water rights").await.is_some());
+
+    // No search lists these changes yet, since the token index lacks the filings.
+    delivered(json!([text("a", 2, "tax"), text("b", 1, "immunity")]), &times[1]).await;
+    reaches("dense", &times[1]).await;
+    assert!(
+        has(&cluster, &encoder, "a", "tax")
+            .await
+            .and(has(&cluster, &encoder, "b", "immunity").await)
+            .is_some()
+    );
+
+    dense.kill().await.unwrap();
+    let redaction = [json!({"op": "delete", "id": "a", "revision": 2}), text("a", 3, "officers")];
+    delivered(
+        json!([redaction[0], redaction[1], text("b", 1, "water rights"), text("d", 1, "tax")]),
+        &times[2],
+    )
+    .await;
+    let _followers = [follow("dense"), follow("token")];
+    for index in ["dense", "token"] {
+        reaches(index, &times[2]).await;
+    }
+    assert!(
+        has(&cluster, &encoder, "b", "water rights")
+            .await
+            .and(has(&cluster, &encoder, "a", "officers").await)
+            .is_some()
+    );
+    let all =
+        cluster.post("/v1/search", json!({"text": "tax", "same_revision": true, "timeout_ms": 30_000})).await;
+    assert_eq!(ids(&all.unwrap()).len(), 4);
+}
+
+#[tokio::test]
+async fn a_withheld_text_is_encoded_only_once_it_is_released() {
+    let (cluster, encoder, desk) = start().await;
+    desk.run(&cluster, "seal --where docket=b --forever").await.unwrap();
+    desk.write("f.jsonl", [json!({"id": "a", "text": "tax"})]);
+    assert_eq!(desk.json(&cluster, "import f.jsonl --no-vectors").await["written"]["dense"], 0);
+    cluster.write("keyword", json!([text("b", 1, "immunity")])).await;
+    assert_eq!(desk.json(&cluster, "encode").await["encoded"], 1);
+    assert_eq!(desk.json(&cluster, "encode").await["encoded"], 0);
+    desk.run(&cluster, "seals withheld").await.unwrap();
+    desk.run(&cluster, "seals settle b --public").await.unwrap();
+    assert_eq!(desk.json(&cluster, "encode").await["encoded"], 1);
+    eventually("it has its vector", async || has(&cluster, &encoder, "b", "immunity").await).await;
+    assert_eq!(cluster.get("/v1/status").await.unwrap()["indexes"]["dense"]["writers"], json!([]));
+}
+
+#[tokio::test]
+async fn a_chain_of_listings_misses_no_change() {
+    let cluster = Cluster::start().await;
+    cluster.load_into(&["keyword"], &ranked(0..1500)).await;
+    cluster.load_into(&["dense"], &ranked(0..2)).await;
+    let changes = async |body| cluster.post("/v1/indexes/keyword/changes", body).await.unwrap();
+    let count = |page: &Value| page["documents"].as_array().unwrap().len();
+    let first = changes(json!({"since": 0})).await;
+    cluster
+        .write(
+            "keyword",
+            json!([
+                Filing { revision: 2, ..Filing::ranked(1) }.put("keyword"),
+                Filing::ranked(2).put("keyword")
+            ]),
+        )
+        .await;
+    let second = changes(json!({"since": 0, "cursor": first["cursor"]})).await;
+    assert_eq!(
+        (count(&first), count(&second), &second["cursor"], &second["through"]),
+        (1000, 500, &json!(null), &first["through"])
+    );
+
+    cluster.write("keyword", json!([Filing { revision: 2, ..Filing::ranked(3) }.put("keyword")])).await;
+    cluster.write("token", deletes([3], 2)).await;
+    let next = changes(json!({"since": first["through"]})).await;
+    assert_eq!(
+        next["documents"],
+        json!([{"id": name(1), "revisions": {"keyword": 2, "dense": 1, "token": null}}])
+    );
+    assert_eq!(count(&changes(json!({"since": next["through"]})).await), 0);
+    let unknown = changes(json!({"since": 1u64 << 50})).await;
+    assert_eq!((count(&unknown), &unknown["unknown_since"]), (1000, &json!(true)));
+}

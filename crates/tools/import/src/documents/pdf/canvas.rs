@@ -1,0 +1,305 @@
+//! Records what a page draws, and in what order. Places are in points from its top left corner, as it is shown.
+
+use std::{
+    rc::Rc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use hayro_interpret::{
+    BlendMode, ClipPath, Context, Device, DrawMode, DrawProps, FillRule, Image, ImageDrawProps,
+    InterpreterCache, InterpreterSettings, InterpreterWarning, Paint, SoftMask, TransformExt,
+    font::{Glyph, GlyphRun},
+    hayro_cmap::BfString,
+    hayro_syntax::page::Page,
+    interpret_page,
+    kurbo::{self, Affine, BezPath, PathEl, Point, Rect, Shape, Vec2},
+};
+
+use super::{
+    annotations,
+    coats::{Area, Clip, Coat, Ink, Picture},
+};
+use crate::{documents::Colour, source::markup::Font};
+
+/// Stands for a gradient, a pattern or a picture that was not decoded. It hides what is below it, and no usual text on it.
+const UNKNOWN_COLOUR: Colour = Colour([0.6, 0.4, 0.6]);
+/// A thinner line hides no letter.
+pub const THIN_POINTS: f64 = 2.5;
+
+#[derive(Clone)]
+pub struct Letter {
+    /// Of a ligature, several. U+FFFD if the font does not say.
+    pub text: String,
+    /// On the baseline.
+    pub origin: Point,
+    /// To where the next letter would begin.
+    pub advance: Vec2,
+    /// As long as the font's size.
+    pub up: Vec2,
+    /// None for one that is not drawn, as OCR writes them.
+    pub ink: Option<Ink>,
+    pub clip: Clip,
+    /// How many coats were painted before it.
+    pub coats_below: usize,
+}
+
+impl Letter {
+    pub fn size(&self) -> f64 {
+        self.up.length()
+    }
+
+    pub fn at(&self, along: f64, up: f64) -> Point {
+        self.origin + self.advance * along + self.up * up
+    }
+
+    pub fn is_drawn(&self) -> bool {
+        self.ink.is_some_and(|ink| ink.opacity >= 0.01)
+    }
+
+    pub fn is_spelled(&self) -> bool {
+        !self.text.starts_with(['\u{fffd}'])
+            && !self.text.starts_with(|it| ('\u{e000}'..='\u{f8ff}').contains(&it))
+    }
+}
+
+#[derive(Default)]
+pub struct Canvas {
+    pub bounds: Rect,
+    pub letters: Vec<Letter>,
+    pub coats: Vec<Coat>,
+    /// Thin level lines.
+    pub rules: Vec<Rect>,
+    pub lacks_font: bool,
+    decodes_pictures: bool,
+    clip: Clip,
+    /// The opacity and blending of each open group.
+    groups: Vec<(f32, BlendMode)>,
+}
+
+impl Canvas {
+    /// Pictures are slow to decode, so that is done only where they decide something.
+    pub fn of<'a>(page: &Page<'a>, cache: &InterpreterCache<'a>) -> Self {
+        let sketch = Self::draw(page, cache, false);
+        let meets_letters =
+            |picture: Rect| sketch.letters.iter().any(|letter| picture.contains(letter.at(0.5, 0.3)));
+        let needs_pictures =
+            sketch.pictured_share() >= super::SCAN_SHARE || sketch.pictures().any(meets_letters);
+        if needs_pictures { Self::draw(page, cache, true) } else { sketch }
+    }
+
+    fn draw<'a>(page: &Page<'a>, cache: &InterpreterCache<'a>, decodes_pictures: bool) -> Self {
+        let (width, height) = page.render_dimensions();
+        let (bounds, lacks_font) =
+            (Rect::new(0.0, 0.0, width.into(), height.into()), Arc::new(AtomicBool::new(false)));
+        let noted = lacks_font.clone();
+        let warning_sink = Arc::new(move |warning| {
+            noted.fetch_or(matches!(warning, InterpreterWarning::UnsupportedFont), Relaxed);
+        });
+        let settings = InterpreterSettings { warning_sink, ..InterpreterSettings::default() };
+        let to_page = page.initial_transform(true).to_kurbo();
+        let mut canvas = Self { bounds, decodes_pictures, ..Self::default() };
+        interpret_page(page, &mut Context::new(to_page, bounds, cache, page.xref(), settings), &mut canvas);
+        canvas.coats.extend(annotations::coats(page, to_page));
+        Self { lacks_font: lacks_font.load(Relaxed), ..canvas }
+    }
+
+    fn pictures(&self) -> impl Iterator<Item = Rect> {
+        self.coats
+            .iter()
+            .filter(|coat| coat.picture.is_some())
+            .map(|coat| coat.area.bounds.intersect(self.bounds))
+    }
+
+    pub fn pictured_share(&self) -> f64 {
+        self.pictures().map(|picture| picture.area()).sum::<f64>() / self.bounds.area()
+    }
+
+    pub fn curved_shapes(&self) -> usize {
+        let curved = |part: &&[PathEl]| {
+            part.iter().any(|step| matches!(step, PathEl::CurveTo(..) | PathEl::QuadTo(..)))
+        };
+        self.coats.iter().flat_map(|coat| coat.area.path.subpaths()).filter(curved).count()
+    }
+
+    /// Whether more than specks differ from the paper.
+    pub fn has_ink(&self, within: Rect) -> bool {
+        const STEPS: u32 = 200;
+        let colour = |step: u32| {
+            let [x, y] = [step % STEPS, step / STEPS].map(|it| f64::from(it) / f64::from(STEPS));
+            let point = within.origin() + Vec2::new(x * within.width(), y * within.height());
+            let inks = self.coats.iter().filter_map(|coat| coat.ink_at(point));
+            inks.fold(Colour::WHITE, |below, ink| ink.over(below))
+        };
+        (0..STEPS * STEPS).filter(|&step| colour(step).0.iter().any(|&part| part < 0.7)).nth(15).is_some()
+    }
+
+    fn ink(&self, paint: Option<&Paint>, blend: BlendMode) -> Ink {
+        let mut ink = Ink { blend, ..Ink::solid(UNKNOWN_COLOUR) };
+        if let Some(Paint::Color(colour)) = paint {
+            let [red, green, blue, opacity] = colour.to_rgba().components();
+            (ink.colour, ink.opacity) = (Colour([red, green, blue]), opacity);
+        }
+        for &(opacity, blend) in self.groups.iter().rev() {
+            ink.opacity *= opacity;
+            ink.blend = if ink.blend == BlendMode::Normal { blend } else { ink.blend };
+        }
+        ink
+    }
+
+    fn paint(&mut self, area: Area, ink: Ink, picture: Option<Picture>) {
+        self.coats.push(Coat { area, clip: self.clip.clone(), ink, picture });
+    }
+}
+
+impl<'a> Device<'a> for Canvas {
+    fn draw_path(&mut self, path: &BezPath, props: DrawProps<'a>, mode: &DrawMode) {
+        let (ink, placed) = (self.ink(Some(&props.paint), props.blend_mode), props.transform * path);
+        let bounds = placed.bounding_box();
+        if bounds.height() < THIN_POINTS && !ink.colour.is_like(Colour::WHITE) {
+            self.rules.push(bounds);
+        }
+        if let DrawMode::Fill(rule) | DrawMode::FillAndStroke(rule, _) = mode {
+            self.paint(Area::new(&placed, *rule), ink, None);
+        }
+        if let DrawMode::Stroke(pen) | DrawMode::FillAndStroke(_, pen) = mode
+            && f64::from(pen.line_width) * props.transform.spectral_norm() >= THIN_POINTS
+        {
+            let style = kurbo::Stroke::new(pen.line_width.into()).with_caps(pen.line_cap);
+            let tolerance = 0.25 / props.transform.spectral_norm();
+            let outline = kurbo::stroke(path, &style, &kurbo::StrokeOpts::default(), tolerance);
+            self.paint(Area::new(&(props.transform * outline), FillRule::NonZero), ink, None);
+        }
+    }
+
+    fn draw_glyph_run(&mut self, run: &GlyphRun<'_, 'a>, props: DrawProps<'a>, mode: &DrawMode) {
+        let ink =
+            (!matches!(mode, DrawMode::Invisible)).then(|| self.ink(Some(&props.paint), props.blend_mode));
+        let font = match run.glyphs().first().map(|it| &**it) {
+            Some(Glyph::Outline(glyph)) => glyph.font_data().and_then(|font| font.postscript_name),
+            _ => None,
+        };
+        let is_wordperfects =
+            font.is_some_and(|name| name.replace(['-', ' '], "").contains("WPTypographicSymbols"));
+        let (first, mut widths) = (self.letters.len(), Vec::new());
+        for glyph in run.glyphs() {
+            let placed = props.transform * glyph.transform();
+            let width = match &**glyph {
+                Glyph::Outline(glyph) => glyph.advance_width(),
+                Glyph::Type3(glyph) => glyph.advance_width(),
+            };
+            widths.push(f64::from(width.unwrap_or(EM as f32 / 2.0)));
+            let origin = placed * Point::ZERO;
+            let [advance, up] =
+                [(widths[widths.len() - 1], 0.0), (0.0, EM)].map(|it| placed * Point::from(it) - origin);
+            let mut text = spelling(glyph.as_unicode());
+            if is_wordperfects {
+                text = Font::WordPerfect.drawn(&text).unwrap_or(text);
+            }
+            let (clip, coats_below) = (self.clip.clone(), self.coats.len());
+            self.letters.push(Letter { text, origin, advance, up, ink, clip, coats_below });
+        }
+        let is_drawing = matches!(run.glyphs().first().map(|it| &**it), Some(Glyph::Type3(_)));
+        fit(&mut self.letters[first..], &widths, is_drawing);
+        // A row of black squares can be typed over words.
+        let blocks = self.letters[first..].iter().filter(|letter| ["█", "■", "▇"].contains(&&*letter.text));
+        for (block, ink) in Vec::from_iter(
+            blocks.filter_map(|it| Some((Rect::from_points(it.origin, it.at(1.0, 0.7)), it.ink?))),
+        ) {
+            self.paint(Area::of(block), ink, None);
+        }
+    }
+
+    fn draw_image(&mut self, image: Image<'a, '_>, props: ImageDrawProps<'a>) {
+        let to_page =
+            props.transform * Affine::scale_non_uniform(image.width().into(), image.height().into());
+        let mut picture = Picture { from_page: to_page.inverse(), colours: None, opacities: None };
+        let mut ink = self.ink(None, props.blend_mode);
+        match image {
+            _ if !self.decodes_pictures => {}
+            Image::Raster(it) => it.with_rgba(
+                |colours, alpha| (picture.colours, picture.opacities) = (Some(colours), alpha),
+                None,
+            ),
+            Image::Stencil(it) => it.with_stencil(
+                |alpha, paint| {
+                    (picture.opacities, ink) = (Some(alpha), self.ink(Some(paint), props.blend_mode))
+                },
+                None,
+            ),
+        }
+        let outline = to_page * Rect::new(0.0, 0.0, 1.0, 1.0).to_path(0.1);
+        self.paint(Area::new(&outline, FillRule::NonZero), ink, Some(picture));
+    }
+
+    fn push_clip_path(&mut self, clip: &ClipPath) {
+        self.clip = Clip(Some(Rc::new((Area::new(&clip.path, clip.fill), self.clip.clone()))));
+    }
+
+    fn pop_clip(&mut self) {
+        self.clip = self.clip.0.take().map(|link| link.1.clone()).unwrap_or_default();
+    }
+
+    /// A mask is taken to let all of the group through.
+    fn push_transparency_group(
+        &mut self,
+        opacity: f32,
+        _: Option<SoftMask<'a>>,
+        blend: BlendMode,
+        _: bool,
+        _: bool,
+    ) {
+        self.groups.push((opacity, blend));
+    }
+
+    fn pop_transparency_group(&mut self) {
+        self.groups.pop();
+    }
+}
+
+/// A glyph's units to the font's size.
+const EM: f64 = 1000.0;
+
+fn spelling(told: Option<BfString>) -> String {
+    let told = match told {
+        Some(BfString::Char(letter)) => letter.into(),
+        Some(BfString::String(letters)) => letters,
+        None => '\u{fffd}'.to_string(),
+    };
+    match &*told {
+        "ﬀ" => "ff".into(),
+        "ﬁ" => "fi".into(),
+        "ﬂ" => "fl".into(),
+        "ﬃ" => "ffi".into(),
+        "ﬄ" => "ffl".into(),
+        // It has been drawn, so it is no longer soft.
+        "\u{ad}" => "-".into(),
+        _ if told.trim().is_empty() => " ".into(),
+        _ if told.contains(char::is_control) => told.replace(char::is_control, "\u{fffd}"),
+        _ => told,
+    }
+}
+
+/// Corrects a run's measures by its letters' real distances. Headings are spaced out, a stand-in for a missing font is
+/// stretched, and a font of drawings may have any units.
+fn fit(run: &mut [Letter], widths: &[f64], is_drawing: bool) {
+    let steps = run.windows(2).zip(widths).filter(|(pair, width)| pair[0].text != " " && **width > 0.0);
+    let mut units =
+        Vec::from_iter(steps.map(|(pair, width)| pair[0].origin.distance(pair[1].origin) / width));
+    units.sort_by(f64::total_cmp);
+    let usual_advance = run.iter().map(|letter| letter.advance.length()).sum::<f64>() / run.len() as f64;
+    let is_sized = |letter: &Letter| (0.15..1.5).contains(&(usual_advance / letter.size()));
+    for (letter, width) in run.iter_mut().zip(widths) {
+        if let Some(unit) = units.get(units.len() / 3).filter(|_| units.len() >= 3)
+            && (0.5..2.0).contains(&(unit * width / letter.advance.length()))
+        {
+            letter.advance = letter.advance.normalize() * (unit * width);
+        }
+        if is_drawing && letter.advance.length() > 0.0 {
+            let size = if is_sized(letter) { letter.size() } else { 2.0 * usual_advance };
+            letter.up = -letter.advance.normalize().turn_90() * size;
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! A PDF file's pages: what each [draws](canvas), which of its letters [can be seen](sight), and [in what order](layout).
+
+mod annotations;
+mod canvas;
+mod coats;
+mod layout;
+mod sight;
+mod words;
+
+use hayro_interpret::{
+    InterpreterCache,
+    hayro_syntax::{
+        LoadPdfError, Pdf,
+        object::{Array, Dict, Stream},
+        page::Page,
+    },
+};
+use tidemark_core::limits::PAGED_TEXT_START;
+
+use self::{
+    canvas::Canvas,
+    sight::{Seen, see},
+};
+use super::{Document, Fault, Leniency, Places, has, is_telling};
+
+/// A page with fewer letters between its margins may owe them all to a court's stamps.
+const FEW_LETTERS: usize = 100;
+/// Pictures that fill this much of such a page may be its text.
+const SCAN_SHARE: f64 = 0.3;
+/// So may this many curved shapes, if its letters were turned into outlines.
+const MANY_SHAPES: usize = 300;
+
+pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
+    // The lost end may be an update that took something out.
+    let end = bytes.iter().rposition(|&byte| byte > b' ').map_or(0, |last| last + 1);
+    if !has(&bytes[end.saturating_sub(1024)..end], b"%%EOF") {
+        return Err(Fault::Damaged("its end is missing".into()));
+    }
+    let pdf = Pdf::new(bytes).map_err(|error| match error {
+        LoadPdfError::Decryption(_) => Fault::Locked,
+        LoadPdfError::Invalid => Fault::Damaged("its pages can't be found".into()),
+    })?;
+    check_catalog(&pdf)?;
+    let (cache, mut pages) = (InterpreterCache::new(), Vec::new());
+    let [mut covered, mut scanned, mut unspelled, mut unseen] = [const { Vec::new() }; 4];
+    for (number, page) in (1..).zip(pdf.pages().iter()) {
+        if !is_whole(page) {
+            return Err(Fault::Damaged(format!("page {number} can't be decoded")));
+        }
+        let canvas = Canvas::of(page, &cache);
+        let mut seen = see(&canvas);
+        covered.extend(is_telling(&seen.covered).then_some(number));
+        unseen.extend(is_telling(&seen.unseen).then_some(number));
+        if is_unspelled(&canvas, &seen) {
+            unspelled.push(number);
+            seen.words.clear();
+        } else if is_scan(&canvas, &seen) {
+            scanned.push(number);
+        }
+        pages.push(layout::text(seen.words, &canvas));
+    }
+
+    let gaps: [(_, fn(_) -> _, _); 3] = [
+        (covered, Fault::Covered, "the covered text of"),
+        (scanned, Fault::Scanned, "the scanned"),
+        (unspelled, Fault::Unspelled, "the unreadable"),
+    ];
+    let mut left_out = Vec::new();
+    for (numbers, fault, what) in gaps {
+        match Places::of("page", numbers) {
+            Some(places) if leniency.allow_gaps => left_out.push(format!("{what} {places}")),
+            Some(places) => return Err(fault(places)),
+            None => {}
+        }
+    }
+    let has_gaps = !left_out.is_empty();
+    left_out.extend(Places::of("page", unseen).map(|places| format!("the invisible text of {places}")));
+    Ok(Document { text: format!("{PAGED_TEXT_START}{}", pages.join("\x0c")), left_out, has_gaps })
+}
+
+fn check_catalog(pdf: &Pdf) -> Result<(), Fault> {
+    let catalog = pdf.xref().get::<Dict>(pdf.xref().root_id()).unwrap_or_default();
+    let count = catalog.get::<Dict>(b"Pages").and_then(|tree| tree.get::<usize>(b"Count"));
+    if catalog.contains_key(b"Collection") {
+        Err(Fault::Unsupported("it is a portfolio. Save the files in it, and import those".into()))
+    } else if catalog.get::<bool>(b"NeedsRendering") == Some(true) {
+        Err(Fault::Unsupported(
+            "it is a form that only Adobe's programs draw. Print it to a new PDF file".into(),
+        ))
+    } else if count.is_some_and(|count| count > pdf.pages().len()) {
+        Err(Fault::Damaged("some of its pages are missing".into()))
+    } else {
+        Ok(())
+    }
+}
+
+/// The library passes over a part of a page that it can't decode, which may be the one that covers some text.
+fn is_whole(page: &Page) -> bool {
+    match page.raw().get::<Array>(b"Contents") {
+        Some(parts) => {
+            let decoded = parts.filter_iter::<Stream>().filter(|part| part.decoded_data().is_ok());
+            decoded.count() == parts.raw_iter().count()
+        }
+        None => page.page_stream().is_some() || !page.raw().contains_key(b"Contents"),
+    }
+}
+
+fn is_unspelled(canvas: &Canvas, seen: &Seen) -> bool {
+    let letters = || seen.words.iter().flat_map(|word| &word.letters);
+    let unknown = letters().filter(|letter| !letter.is_spelled()).count();
+    canvas.lacks_font || (unknown > 40 && 10 * unknown > letters().count())
+}
+
+fn is_scan(canvas: &Canvas, seen: &Seen) -> bool {
+    let body = canvas.bounds.inflate(0.0, -0.09 * canvas.bounds.height());
+    let letters =
+        seen.words.iter().flat_map(|word| &word.letters).filter(|letter| body.contains(letter.origin));
+    !seen.has_ocr
+        && letters.filter(|letter| letter.text.starts_with(char::is_alphabetic)).count() < FEW_LETTERS
+        && (canvas.curved_shapes() >= MANY_SHAPES
+            || (canvas.pictured_share() >= SCAN_SHARE && canvas.has_ink(body)))
+}

@@ -1,0 +1,269 @@
+//! Writes out a Word file's paragraphs, as they would be printed with all changes accepted.
+
+use std::{collections::HashMap, mem};
+
+use roxmltree::Node;
+
+use super::{
+    attribute, child, name,
+    numbering::Numbering,
+    styles::{Look, Styles},
+};
+use crate::{documents::is_telling, source::markup::Font};
+
+const ADDED: [&str; 3] = ["ins", "moveTo", "cellIns"];
+const REMOVED: [&str; 3] = ["del", "moveFrom", "cellDel"];
+/// A thinner shape is a line. It is 4 points.
+const THIN_UNITS: f64 = 50_800.0;
+
+pub struct Writer<'s, 'a, 'i> {
+    styles: &'s Styles<'a, 'i>,
+    numbering: Numbering<'a, 'i>,
+    pub paragraphs: Vec<String>,
+    /// The paragraphs, counted from 1, that have such text, or a shape that may cover some.
+    pub hidden: Vec<usize>,
+    pub covered: Vec<usize>,
+    pub boxes: Vec<usize>,
+    pub has_changes: bool,
+    pub has_comments: bool,
+    pub has_foreign_part: bool,
+    /// The paragraph so far, and what it has left out.
+    open: String,
+    open_hidden: String,
+    open_covered: String,
+    /// The text boxes that it anchors, which follow it.
+    anchored: Vec<Node<'a, 'i>>,
+    /// For each open field, whether its code is still being read.
+    fields: Vec<bool>,
+    /// Whether each note that was called is an endnote, and its id.
+    called: Vec<(bool, &'a str)>,
+}
+
+impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
+    pub fn new(styles: &'s Styles<'a, 'i>, numbering: Numbering<'a, 'i>) -> Self {
+        let (paragraphs, hidden, covered, boxes, anchored, fields, called) = Default::default();
+        let (has_changes, has_comments, has_foreign_part, open, open_hidden, open_covered) =
+            Default::default();
+        Self {
+            styles,
+            numbering,
+            paragraphs,
+            hidden,
+            covered,
+            boxes,
+            has_changes,
+            has_comments,
+            has_foreign_part,
+            open,
+            open_hidden,
+            open_covered,
+            anchored,
+            fields,
+            called,
+        }
+    }
+
+    pub fn blocks(&mut self, parent: Node<'a, 'i>) {
+        self.children(parent, None);
+        self.end_paragraph();
+    }
+
+    /// Sections repeat their headers, and a page's number alone says nothing.
+    pub fn margin(&mut self, root: Node<'a, 'i>) {
+        let first = self.paragraphs.len();
+        self.blocks(root);
+        for own in self.paragraphs.split_off(first) {
+            if own.contains(char::is_alphabetic) && !self.paragraphs.contains(&own) {
+                self.paragraphs.push(own);
+            }
+        }
+    }
+
+    /// Only those that are called, with the numbers of their calls. The parts are of footnotes and endnotes.
+    pub fn notes(&mut self, parts: [Node<'a, 'i>; 2]) {
+        let by_id =
+            parts.map(|part| HashMap::<_, _>::from_iter(part.children().map(|it| (attribute(it, "id"), it))));
+        for (place, (is_endnote, id)) in mem::take(&mut self.called).into_iter().enumerate() {
+            if let Some(&note) = by_id[usize::from(is_endnote)].get(&Some(id)) {
+                self.open = format!("[{}] ", place + 1);
+                self.blocks(note);
+            }
+        }
+    }
+
+    fn children(&mut self, parent: Node<'a, 'i>, paragraph: Option<Node<'a, 'i>>) {
+        parent.children().filter(Node::is_element).for_each(|node| self.element(node, paragraph));
+    }
+
+    fn element(&mut self, node: Node<'a, 'i>, paragraph: Option<Node<'a, 'i>>) {
+        self.has_changes |= ADDED.contains(&name(node)) || REMOVED.contains(&name(node));
+        match (name(node), paragraph) {
+            (removed, _) if REMOVED.contains(&removed) => {}
+            // A shape is described twice, for new programs and for old ones.
+            ("Fallback" | "pPr" | "sdtPr" | "sectPr", _) => {}
+            ("altChunk" | "subDoc", _) => self.has_foreign_part = true,
+            ("p", _) => self.paragraph(node),
+            ("r", Some(paragraph)) => self.run(node, paragraph),
+            ("tr", _) if child(node, "trPr").is_some_and(|it| child(it, "del").is_some()) => {
+                self.has_changes = true
+            }
+            ("tr", _) => {
+                self.children(node, None);
+                self.end_paragraph();
+            }
+            ("tc", _) => {
+                self.children(node, None);
+                self.open.push('\t');
+            }
+            _ => self.children(node, paragraph),
+        }
+    }
+
+    fn paragraph(&mut self, paragraph: Node<'a, 'i>) {
+        let mark = child(paragraph, "pPr").and_then(|it| child(it, "rPr"));
+        let has_mark =
+            |names: [&str; 3]| mark.is_some_and(|it| it.children().any(|it| names.contains(&name(it))));
+        let is_removed = has_mark(REMOVED);
+        self.has_changes |= is_removed || has_mark(ADDED);
+        let label = if is_removed { None } else { self.numbering.label(paragraph, self.styles) };
+        let start = self.open.len();
+        self.children(paragraph, Some(paragraph));
+        if let Some(label) = label.filter(|_| !self.open[start..].trim().is_empty()) {
+            self.open.insert_str(start, &(label + " "));
+        }
+        // A table's row is one paragraph, unless a cell has several.
+        let ends_cell = paragraph
+            .parent()
+            .is_some_and(|it| name(it) == "tc" && it.last_element_child() == Some(paragraph));
+        if !is_removed && !ends_cell {
+            self.end_paragraph();
+        }
+    }
+
+    fn end_paragraph(&mut self) {
+        let number = self.paragraphs.len() + 1;
+        self.hidden.extend(is_telling(&mem::take(&mut self.open_hidden)).then_some(number));
+        self.covered.extend(is_telling(&mem::take(&mut self.open_covered)).then_some(number));
+        let text = mem::take(&mut self.open);
+        self.paragraphs.extend(Some(text.trim()).filter(|it| !it.is_empty()).map(String::from));
+        mem::take(&mut self.anchored).into_iter().for_each(|text_box| self.blocks(text_box));
+    }
+
+    fn run(&mut self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) {
+        let (look, font) = self.styles.of_run(run, paragraph);
+        let drawn = |font: Font, text: &str| font.drawn(text).unwrap_or_else(|| "\u{fffd}".into());
+        for part in run.children() {
+            let text = match name(part) {
+                "fldChar" => {
+                    match attribute(part, "fldCharType") {
+                        Some("begin") => self.fields.push(true),
+                        Some("separate") => {
+                            self.fields.last_mut().into_iter().for_each(|is_code| *is_code = false)
+                        }
+                        _ => drop(self.fields.pop()),
+                    }
+                    continue;
+                }
+                _ if self.fields.contains(&true) => continue,
+                "t" => drawn(font, &part.text().unwrap_or_default().replace(char::is_control, " ")),
+                "sym" => {
+                    let font = Font::named(&attribute(part, "font").unwrap_or_default().to_lowercase());
+                    let code = attribute(part, "char").and_then(|it| u32::from_str_radix(it, 16).ok());
+                    drawn(
+                        font,
+                        &String::from_iter(code.and_then(char::from_u32).filter(|it| !it.is_control())),
+                    )
+                }
+                "tab" | "ptab" => "\t".into(),
+                "br" | "cr" => "\n".into(),
+                "noBreakHyphen" => "-".into(),
+                "footnoteReference" | "endnoteReference" if look == Look::Shown => {
+                    self.called
+                        .push((name(part) == "endnoteReference", attribute(part, "id").unwrap_or_default()));
+                    format!("[{}]", self.called.len())
+                }
+                "footnoteRef" | "endnoteRef" | "rPr" => continue,
+                "commentReference" => {
+                    self.has_comments = true;
+                    continue;
+                }
+                "ruby" => {
+                    child(part, "rubyBase").into_iter().for_each(|base| self.children(base, Some(paragraph)));
+                    continue;
+                }
+                _ => {
+                    if look != Look::Hidden {
+                        self.drawing(part);
+                    }
+                    continue;
+                }
+            };
+            match look {
+                Look::Shown if self.open.ends_with("] ") => self.open += text.trim_start_matches([' ', '\t']),
+                Look::Shown => self.open += &text,
+                Look::Hidden => self.open_hidden += &text,
+                Look::Covered => {
+                    self.open_covered += &text;
+                    self.open.push(' ');
+                }
+            }
+        }
+    }
+
+    fn drawing(&mut self, node: Node<'a, 'i>) {
+        match name(node) {
+            "Fallback" => {}
+            "anchor" | "inline"
+                if child(node, "docPr").is_some_and(|it| attribute(it, "hidden") == Some("1")) => {}
+            "txbxContent" => self.anchored.push(node),
+            _ => {
+                self.boxes.extend(may_cover(node).then_some(self.paragraphs.len() + 1));
+                node.children().for_each(|inner| self.drawing(inner));
+            }
+        }
+    }
+}
+
+/// Whether it is a filled shape in front of the text, which does not flow around it. One with words of its own counts only if
+/// they are what a redaction says.
+fn may_cover(shape: Node) -> bool {
+    let named = |wanted: &'static str| shape.descendants().filter(move |it| name(*it) == wanted);
+    let is_over_text = match name(shape) {
+        "anchor" => {
+            let is_thick = |key| {
+                child(shape, "extent").and_then(|it| attribute(it, key)?.parse().ok()) >= Some(THIN_UNITS)
+            };
+            let is_filled = |form: Node| {
+                let own = child(form, "spPr");
+                let has = |fill| own.is_some_and(|it| child(it, fill).is_some());
+                let is_line = own
+                    .and_then(|it| attribute(child(it, "prstGeom")?, "prst"))
+                    .is_some_and(|it| it == "line" || it.contains("Connector"));
+                let by_style = child(form, "style")
+                    .and_then(|it| attribute(child(it, "fillRef")?, "idx"))
+                    .is_some_and(|it| it != "0");
+                !is_line
+                    && !has("noFill")
+                    && (has("solidFill") || has("gradFill") || has("pattFill") || by_style)
+            };
+            !matches!(attribute(shape, "behindDoc"), Some("1" | "true"))
+                && child(shape, "wrapNone").is_some()
+                && is_thick("cx")
+                && is_thick("cy")
+                && named("wsp").any(is_filled)
+        }
+        "rect" | "roundrect" | "oval" => {
+            let style = attribute(shape, "style").unwrap_or_default().replace(' ', "");
+            let points = |key: &str| {
+                style.split(';').find_map(|it| it.strip_prefix(key)?.strip_suffix("pt")?.parse::<f64>().ok())
+            };
+            style.contains("position:absolute")
+                && !style.contains("z-index:-")
+                && !matches!(attribute(shape, "filled"), Some("f" | "false"))
+                && ["width:", "height:"].into_iter().all(|key| points(key).is_none_or(|it| it >= 4.0))
+                && child(shape, "wrap").and_then(|it| attribute(it, "type")).is_none_or(|it| it == "none")
+        }
+        _ => false,
+    };
+    is_over_text && !is_telling(&String::from_iter(named("t").filter_map(|it| it.text())))
+}

@@ -1,0 +1,225 @@
+//! PDF files give the text that their pages show.
+
+use tidemark_core::limits::PAGED_TEXT_START;
+use tidemark_import::documents::{Fault, Leniency, read};
+
+use crate::typeset::{Page, line, pdf};
+
+const GAPS: Leniency = Leniency { allow_gaps: true, accept_changes: false };
+/// Over the word that [`secret`] draws.
+const BAR: &str = "198 696 70 14";
+
+fn public() -> String {
+    line(72, 700, 12, "The informant is")
+}
+
+fn secret() -> String {
+    line(200, 700, 12, "Zebulon")
+}
+
+fn text_of(page: impl Into<Page>, leniency: Leniency) -> Result<String, String> {
+    let document = read(pdf([page.into()]), leniency).map_err(|fault| fault.to_string())?;
+    Ok(document.text.strip_prefix(PAGED_TEXT_START).unwrap().trim_end().into())
+}
+
+fn text(page: impl Into<Page>) -> String {
+    text_of(page, Leniency::default()).unwrap()
+}
+
+/// Fills the page, in strips of 2 points that are black and white in turn, or all white.
+fn scan(has_ink: bool) -> String {
+    let pixels = if has_ink { "00ff" } else { "ffff" }.repeat(153);
+    format!("q 612 0 0 792 0 0 cm BI /W 306 /H 1 /BPC 8 /CS /G /F /AHx ID {pixels}> EI Q\n")
+}
+
+#[test]
+fn covered_text_refuses_its_file_names_its_page_and_is_never_given() {
+    let (public, secret) = (public(), secret());
+    let picture = "q 70 0 0 14 198 696 cm BI /W 1 /H 1 /BPC 8 /CS /G /F /AHx ID 00> EI Q";
+    let drawn = [
+        format!("{secret} {BAR} re f"),
+        format!("{BAR} re f {secret}"),
+        format!("{secret} 1 g {BAR} re f"),
+        format!("{secret} 1 0 0 rg {BAR} re f"),
+        format!("{secret} 0 0 0 1 k 198 696 m 268 696 l 268 710 l 198 710 l f"),
+        format!("{secret} q 0 1 -1 0 268 696 cm 0 0 14 70 re f Q"),
+        format!("{secret} 14 w 198 703 m 268 703 l S"),
+        format!("{secret} /Marker gs {BAR} re f"),
+        format!("{secret} {picture}"),
+        format!("{picture} {secret}"),
+        format!("{secret} {BAR} re f 1 g {}", line(200, 700, 8, "SEALED")),
+        format!(
+            "{secret} {}",
+            (0..7).map(|it| format!("198 {} 70 2 re f ", 696 + 2 * it)).collect::<String>()
+        ),
+        format!("3 Tr {secret} {BAR} re f"),
+        format!(
+            "{} 3 Tr {secret} {}",
+            scan(true),
+            picture.replace("/W 1", "/W 4").replace("00>", "00ff00ff>")
+        ),
+        format!("{} 3 Tr {secret} 1 g {BAR} re f", scan(true)),
+        format!("{} 3 Tr {secret} {picture}", scan(true)),
+        format!("{} 3 Tr {secret} {BAR} re f", scan(true)),
+    ];
+    let annotated = [
+        "/Subtype /Redact /Rect [198 696 268 710]",
+        "/Subtype /Square /Rect [198 696 268 710] /IC [0 0 0]",
+        "/Subtype /Highlight /Rect [0 0 1 1] /QuadPoints [198 710 268 710 198 696 268 696] /C [0]",
+        "/Subtype /Ink /Rect [0 0 1 1] /InkList [[198 703 268 703]] /BS << /W 14 >> /C [0 0 0]",
+    ];
+    let annotated = annotated.map(|it| Page { content: secret.clone(), annotations: format!("<< {it} >>") });
+    for page in drawn.map(Page::from).into_iter().chain(annotated) {
+        let page = Page { content: format!("{public} {}", page.content), ..page };
+        let file = pdf([public.clone().into(), page.clone()]);
+        let refusal = read(file.clone(), Leniency::default()).expect_err(&page.content).to_string();
+        assert!(refusal.starts_with("page 2: text lies under a box"), "{refusal}");
+        let rest = read(file, GAPS).unwrap();
+        assert!(rest.has_gaps && rest.text.contains("informant") && !rest.text.contains("Zeb"), "{rest:?}");
+    }
+}
+
+#[test]
+fn a_page_that_another_is_pasted_over_counts_as_covered() {
+    // It has writing only where the secret is.
+    let pixels = "ff".repeat(100) + &"00ff".repeat(15) + &"ff".repeat(176);
+    let slip = format!("q 612 0 0 792 0 0 cm BI /W 306 /H 1 /BPC 8 /CS /G /F /AHx ID {pixels}> EI Q");
+    assert!(text_of(public() + &secret() + &slip, Leniency::default()).unwrap_err().contains("under a box"));
+}
+
+#[test]
+fn marks_that_leave_text_readable_refuse_nothing() {
+    let secret = secret();
+    for content in [
+        format!("1 1 0 rg {BAR} re f 0 g {secret}"),
+        format!("{secret} /Marker gs 1 1 0 rg {BAR} re f"),
+        format!("{secret} /Half gs {BAR} re f"),
+        format!("{BAR} re f 1 g {secret}"),
+        format!("{secret} {BAR} re S"),
+        format!("{secret} 198 703 70 1 re f"),
+        format!("{secret} {BAR} re 190 690 90 30 re f*"),
+        format!("{secret} 0 0 10 10 re W n {BAR} re f"),
+        format!("{secret} 1 g {BAR} re f 0 g {secret}"),
+        format!("{secret} q 1 0 0 1 0.3 0 cm {secret} Q"),
+        format!("{secret} {} 398 696 70 14 re f", line(400, 700, 12, "REDACTED")),
+        format!("{} 3 Tr {secret}", scan(true)),
+        format!("{secret} {}", scan(true)),
+    ] {
+        assert_eq!(text(content.clone()), "Zebulon", "{content}");
+    }
+}
+
+#[test]
+fn text_that_nobody_sees_is_left_out_with_a_warning() {
+    let secret = secret();
+    for unseen in [
+        format!("1 g {secret}"),
+        format!("3 Tr {secret}"),
+        format!("0 0 10 10 re W n {secret}"),
+        line(700, 700, 12, "Zebulon"),
+        line(200, 700, 1, "Zebulon"),
+        format!("3 Tr {secret} q 70 0 0 14 198 696 cm BI /W 1 /H 1 /BPC 8 /CS /G /F /AHx ID ff> EI Q"),
+    ] {
+        let document = read(pdf([format!("{} {unseen}", public()).into()]), Leniency::default()).unwrap();
+        assert_eq!(document.text, format!("{PAGED_TEXT_START}The informant is\n"), "{unseen}");
+        assert_eq!(document.left_out, ["the invisible text of page 1"]);
+    }
+}
+
+#[test]
+fn a_scanned_page_is_named_even_with_a_courts_stamp_and_a_blank_one_is_not() {
+    let stamp = line(72, 770, 12, "Case 1:20-cv-00417 Document 12 Filed 01/02/20 Page 3 of 20");
+    let file = pdf([public(), scan(false), scan(true) + &stamp, String::new()].map(Page::from));
+    let refusal = read(file.clone(), Leniency::default()).unwrap_err().to_string();
+    assert!(refusal.starts_with("page 3: scanned") && refusal.contains("OCR"), "{refusal}");
+    assert_eq!(read(file, GAPS).unwrap().text.matches('\x0c').count(), 4);
+    assert!(text_of(scan(true), GAPS).unwrap_err().contains("no text"));
+}
+
+#[test]
+fn a_damaged_file_is_refused() {
+    let file = pdf([public().into(), public().into()]);
+    let changed = |from, to| String::from_utf8(file.clone()).unwrap().replacen(from, to, 1).into_bytes();
+    for bytes in [
+        file[..file.len() - 40].to_vec(),
+        changed("/Count 2", "/Count 3"),
+        changed("/Contents 16", "/Contents 99"),
+    ] {
+        assert!(matches!(read(bytes, GAPS), Err(Fault::Damaged(_))));
+    }
+    assert_eq!(read(b"<html>".into(), GAPS).unwrap_err(), Fault::Unknown);
+}
+
+#[test]
+fn ruled_paper_loses_its_numbers_and_footnotes_follow_a_rule() {
+    let ruling =
+        String::from_iter((1..=28).map(|number| line(50, 744 - 24 * number, 12, &number.to_string())));
+    let content = [
+        line(300, 40, 12, "2"),
+        line(100, 720, 12, "The officer had no warrant."),
+        line(232, 724, 8, "3"),
+        line(240, 720, 12, "He paid"),
+        line(100, 696, 12, "12 dollars, and he claims quali-"),
+        "100 140 144 0.5 re f ".into(),
+        line(100, 128, 7, "3"),
+        line(104, 124, 10, "See the record."),
+        ruling,
+        line(72, 770, 12, "Case 1:20-cv-00417"),
+    ];
+    let expected = "Case 1:20-cv-00417\n\nThe officer had no warrant.³ He paid\n12 dollars, and he claims quali-\n\n——————\n3 See the record.\n\n2";
+    assert_eq!(text(content.concat()), expected);
+}
+
+#[test]
+fn columns_of_prose_are_read_in_turn_and_a_table_across() {
+    let row = |texts: [&str; 2], place: u32| {
+        line(72, 700 - 14 * place, 12, texts[0]) + &line(320, 700 - 14 * place, 12, texts[1])
+    };
+    let prose = ["this is the first column of prose", "and this is the second column"];
+    let header = line(72, 750, 12, "Harlow v. Venn") + &line(500, 750, 12, "17");
+    let expected = format!(
+        "Harlow v. Venn   17\n\n{}{}",
+        format!("{}\n", prose[0]).repeat(6),
+        format!("{}\n", prose[1]).repeat(6)
+    );
+    assert_eq!(text(header + &String::from_iter((0..6).map(|place| row(prose, place)))), expected.trim_end());
+    let table = String::from_iter((0..6).map(|place| row(["the fee for filing a motion", "$350"], place)));
+    assert_eq!(text(table), "the fee for filing a motion   $350\n".repeat(6).trim_end());
+}
+
+#[test]
+fn a_captions_cells_and_a_slanting_line_stay_whole() {
+    let cells = [
+        (72, 700, "JOHN HARLOW and"),
+        (72, 686, "JANE HARLOW,"),
+        (320, 700, "MOTION TO"),
+        (320, 686, "DISMISS"),
+    ];
+    assert_eq!(
+        text(cells.map(|(x, y, it)| line(x, y, 12, it)).concat()),
+        "JOHN HARLOW and
+JANE HARLOW,
+MOTION TO
+DISMISS"
+    );
+    let words = |word| format!("{word} ").repeat(18);
+    let slanting = format!(
+        "1 0.04 -0.04 1 0 0 cm {}{}",
+        line(72, 700, 12, &words("upper")),
+        line(72, 686, 12, &words("lower"))
+    );
+    assert_eq!(text(slanting), format!("{}\n{}", words("upper").trim(), words("lower").trim()));
+}
+
+#[test]
+fn gaps_part_words_and_spaced_letters_do_not() {
+    assert_eq!(
+        text("BT /F 12 Tf 72 700 Td [(W) 80 (e) -250 (af) 20 (firm.)] TJ ET".to_owned()),
+        "We affirm."
+    );
+    assert_eq!(text("BT /F 12 Tf 3 Tc 72 700 Td (FINAL ORDER) Tj ET".to_owned()), "FINAL ORDER");
+    assert_eq!(
+        text("BT /F 12 Tf 0 1 -1 0 300 100 Tm (on its side) Tj 0 -14 Td (and next) Tj ET".to_owned()),
+        "on its side\nand next"
+    );
+}

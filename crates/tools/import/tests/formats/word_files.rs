@@ -1,0 +1,164 @@
+//! Word files give the text that their pages would show.
+
+use std::io::{Cursor, Write};
+
+use tidemark_import::documents::{Document, Fault, Leniency, read};
+use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
+
+const NAMESPACE: &str = r#"xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main""#;
+
+/// Each other part comes with its kind, which is also the id of its link.
+fn docx(body: &str, others: &[(&str, &str)]) -> Vec<u8> {
+    let link = |kind: &str| format!(r#"<Relationship Id="{kind}" Type="x/{kind}" Target="{kind}.xml"/>"#);
+    let links =
+        format!("<Relationships>{}</Relationships>", String::from_iter(others.iter().map(|it| link(it.0))));
+    let whole = |(kind, xml): (&str, &str)| {
+        (format!("word/{kind}.xml"), format!("<w:{kind} {NAMESPACE}>{xml}</w:{kind}>"))
+    };
+    let body = format!("<w:body>{body}</w:body>");
+    let mut file = ZipWriter::new(Cursor::new(Vec::new()));
+    let parts = others.iter().copied().chain([("document", &*body)]).map(whole);
+    for (name, xml) in parts.chain([("word/_rels/document.xml.rels".into(), links)]) {
+        file.start_file(name, SimpleFileOptions::default().compression_method(CompressionMethod::Stored))
+            .unwrap();
+        file.write_all(xml.as_bytes()).unwrap();
+    }
+    file.finish().unwrap().into_inner()
+}
+
+fn run(properties: &str, text: &str) -> String {
+    format!("<w:r><w:rPr>{properties}</w:rPr><w:t>{text}</w:t></w:r>")
+}
+
+fn paragraph(properties: &str, text: &str) -> String {
+    format!("<w:p><w:pPr>{properties}</w:pPr>{}</w:p>", run("", text))
+}
+
+fn after_public(xml: &str, others: &[(&str, &str)]) -> Result<Document, Fault> {
+    read(docx(&format!("{}<w:p>{xml}</w:p>", paragraph("", "Public.")), others), Leniency::default())
+}
+
+#[test]
+fn paragraphs_tables_fields_notes_and_shown_headers_are_read() {
+    let mark = |kind| format!(r#"<w:r><w:fldChar w:fldCharType="{kind}"/></w:r>"#);
+    let field = [
+        mark("begin"),
+        "<w:r><w:instrText>TA secret</w:instrText></w:r>".into(),
+        mark("separate"),
+        run("", "Venn"),
+        mark("end"),
+    ];
+    let cell = |text| format!("<w:tc>{}</w:tc>", paragraph("", text));
+    let body = [
+        format!("<w:p>{}{}", run("", "Har"), run("<w:i/>", "low &amp; ")),
+        field.concat(),
+        r#"<w:r><w:footnoteReference w:id="7"/><w:tab/><w:t>well</w:t><w:noBreakHyphen/><w:t>kno</w:t><w:softHyphen/><w:t>wn</w:t></w:r></w:p>"#.into(),
+        format!("<w:tbl><w:tr>{}{}</w:tr></w:tbl>", cell("Fee"), cell("$350")),
+        r#"<w:sectPr><w:headerReference w:type="default" w:id="header"/><w:footerReference w:type="first" w:id="footer"/></w:sectPr>"#.into(),
+    ];
+    let note = |id, text| {
+        format!(
+            r#"<w:footnote w:id="{id}"><w:p><w:r><w:footnoteRef/></w:r>{}</w:p></w:footnote>"#,
+            run("", text)
+        )
+    };
+    let (notes, margins) =
+        (note(6, "Uncalled.") + &note(7, " See it."), ["No. 24-1138", "Unused"].map(|it| paragraph("", it)));
+    let others = [("footnotes", &*notes), ("header", &*margins[0]), ("footer", &*margins[1])];
+    let document = read(docx(&body.concat(), &others), Leniency::default()).unwrap();
+    assert_eq!(document.text, "Harlow & Venn[1]\twell-known\n\nFee\t$350\n\nNo. 24-1138\n\n[1] See it.");
+}
+
+#[test]
+fn numbered_paragraphs_keep_their_numbers() {
+    let level = |level, format, text| {
+        format!(
+            r#"<w:lvl w:ilvl="{level}"><w:start w:val="1"/><w:numFmt w:val="{format}"/><w:lvlText w:val="{text}"/></w:lvl>"#
+        )
+    };
+    let list = |id, inner| format!(r#"<w:num w:numId="{id}"><w:abstractNumId w:val="0"/>{inner}</w:num>"#);
+    let numbering = [
+        format!(
+            r#"<w:abstractNum w:abstractNumId="0">{}{}</w:abstractNum>"#,
+            level(0, "upperRoman", "%1."),
+            level(1, "lowerLetter", "%1(%2)")
+        ),
+        list(1, ""),
+        list(2, r#"<w:lvlOverride w:ilvl="0"><w:startOverride w:val="9"/></w:lvlOverride>"#),
+    ];
+    let item = |(list, level)| {
+        paragraph(&format!(r#"<w:numPr><w:ilvl w:val="{level}"/><w:numId w:val="{list}"/></w:numPr>"#), "x")
+    };
+    let body = [(1, 0), (1, 1), (1, 1), (1, 0), (1, 1), (0, 0), (2, 0), (2, 0)].map(item).concat();
+    let text = read(docx(&body, &[("numbering", &numbering.concat())]), Leniency::default()).unwrap().text;
+    assert_eq!(text.replace("\n\n", "|"), "I. x|I(a) x|I(b) x|II. x|II(a) x|x|IX. x|X. x");
+}
+
+#[test]
+fn tracked_changes_refuse_a_filing_and_are_accepted_in_a_draft() {
+    let changed = format!(
+        "<w:p>{}<w:del>{}</w:del><w:ins>{}</w:ins></w:p>",
+        run("", "It is "),
+        run("", "denied"),
+        run("", "granted")
+    );
+    assert_eq!(read(docx(&changed, &[]), Leniency::default()).unwrap_err(), Fault::TrackedChanges);
+    assert_eq!(
+        read(docx(&changed, &[]), Leniency { accept_changes: true, allow_gaps: false }).unwrap().text,
+        "It is granted"
+    );
+    let notes = format!(r#"<w:footnote w:id="1">{changed}</w:footnote>"#);
+    let in_note = after_public(r#"<w:r><w:footnoteReference w:id="1"/></w:r>"#, &[("footnotes", &notes)]);
+    assert_eq!(in_note.unwrap_err(), Fault::TrackedChanges);
+}
+
+#[test]
+fn hidden_runs_and_comments_are_left_out_and_blacked_out_runs_refuse_the_file() {
+    let styles = r#"<w:style w:styleId="Base"><w:rPr><w:vanish/></w:rPr></w:style>
+        <w:style w:styleId="Quiet"><w:basedOn w:val="Base"/></w:style>
+        <w:style w:styleId="Black"><w:rPr><w:highlight w:val="black"/></w:rPr></w:style>"#;
+    let with = |properties| after_public(&run(properties, "Zebulon"), &[("styles", styles)]);
+    for hidden in [
+        "<w:vanish/>",
+        r#"<w:rStyle w:val="Quiet"/>"#,
+        r#"<w:color w:val="FFFFFF"/>"#,
+        r#"<w:sz w:val="2"/>"#,
+    ] {
+        let Document { text, left_out, .. } = with(hidden).unwrap();
+        assert_eq!((&*text, &*left_out[0]), ("Public.", "the hidden text of paragraph 2"), "{hidden}");
+    }
+    for covered in [
+        r#"<w:rStyle w:val="Black"/>"#,
+        r#"<w:shd w:val="clear" w:fill="000000"/>"#,
+        r#"<w:shd w:val="solid" w:color="auto"/>"#,
+        r#"<w:color w:val="FF0000"/><w:highlight w:val="red"/>"#,
+    ] {
+        assert!(
+            with(covered).unwrap_err().to_string().starts_with("paragraph 2: text lies under"),
+            "{covered}"
+        );
+    }
+    for shown in [
+        r#"<w:rStyle w:val="Quiet"/><w:vanish w:val="0"/>"#,
+        r#"<w:highlight w:val="yellow"/>"#,
+        r#"<w:color w:val="FFFFFF"/><w:highlight w:val="black"/>"#,
+    ] {
+        assert_eq!(with(shown).unwrap().text, "Public.\n\nZebulon", "{shown}");
+    }
+    let comments = format!(r#"<w:comment w:id="0">{}</w:comment>"#, paragraph("", "Zebulon"));
+    let commented =
+        after_public(r#"<w:r><w:commentReference w:id="0"/></w:r>"#, &[("comments", &comments)]).unwrap();
+    assert_eq!((&*commented.text, &*commented.left_out[0]), ("Public.", "its comments"));
+}
+
+#[test]
+fn a_text_box_is_read_once_and_a_bare_shape_over_the_page_refuses_the_file() {
+    let shape = |inner: &str| {
+        format!(
+            r#"<w:r><AlternateContent><Choice><anchor><extent cx="900000" cy="200000"/><wrapNone/><wsp><spPr><solidFill/></spPr>{inner}</wsp></anchor></Choice><Fallback>{inner}</Fallback></AlternateContent></w:r>"#
+        )
+    };
+    let text_box = format!("<w:txbxContent>{}</w:txbxContent>", paragraph("", "Filed"));
+    assert_eq!(after_public(&shape(&text_box), &[]).unwrap().text, "Public.\n\nFiled");
+    assert!(after_public(&shape(""), &[]).unwrap_err().to_string().contains("a filled shape"));
+}
