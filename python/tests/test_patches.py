@@ -35,9 +35,10 @@ def test_patches_of_different_fields_all_last(url: str) -> None:
             await client.patch([Patch("shared", 1, set={name: 1})])
 
     with Client(url) as client, ThreadPoolExecutor(6) as threads:
-        client.write("keyword", [Put("shared", 1, text="x")])
+        before = client.write("keyword", [Put("shared", 1, text="x")])
         list(threads.map(lambda name: asyncio.run(patch(name)), "abcdef"))
         assert fields(client, "shared") == dict.fromkeys("abcdef", 1)
+        assert [it["id"] for it in client.changes(before.commit)["documents"]] == ["shared"]
 
 
 def test_a_retry_does_not_undo_a_patch_that_followed_its_first_attempt(url: str, proxy: Proxy) -> None:  # noqa: F811

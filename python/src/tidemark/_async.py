@@ -43,6 +43,7 @@ class AsyncClient(BaseClient[AsyncConnections]):
     write = _awaited(Calls.write)
     patch = _awaited(Calls.patch)
     remove_writer = _awaited(Calls.remove_writer)
+    changes = _awaited(Calls.changes)
     missing = _awaited(Calls.missing)
     waive = _awaited(Calls.waive)
     lift_waiver = _awaited(Calls.lift_waiver)

@@ -410,6 +410,11 @@ class Calls:
             after = f"&cursor={path_part(page['cursor'])}"
         return {document["id"]: datetime.fromisoformat(document["since"]) for document in found[:limit]}
 
+    def changes(self, since: int = 0, *, cursor: str | None = None) -> Call[Json]:
+        """A page of the filings that the keyword index has changed since that commit, as the API gives it."""
+        body = encode({"since": since, "cursor": cursor})
+        return self.send("POST", "/v1/indexes/keyword/changes", body)
+
     def waive(self, index: Index, reason: str, *, through: datetime | None = None) -> Call[datetime]:
         """Stops what the index has lacked since `through` (by default now) or earlier from counting."""
         body = {"reason": reason, "through": through}

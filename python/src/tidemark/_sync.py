@@ -39,6 +39,7 @@ class Client(BaseClient[Connections]):
     write = _blocking(Calls.write)
     patch = _blocking(Calls.patch)
     remove_writer = _blocking(Calls.remove_writer)
+    changes = _blocking(Calls.changes)
     missing = _blocking(Calls.missing)
     waive = _blocking(Calls.waive)
     lift_waiver = _blocking(Calls.lift_waiver)

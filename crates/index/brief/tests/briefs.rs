@@ -355,6 +355,9 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("Smith v. Bank of Alabama at Mobile", "Matheson v. Bank of Alabama at Mobile"),
         ("So it was in Katz. Smith v. United States", "Katz v. United States"),
         ("State of Mississippi v. Addison", "Commonwealth v. Addison"),
+        ("Caldwell v. Miller", "C.L. Norvell, Sheriff v. Miller"),
+        ("Stewart v. Miller", "St. Lucie Jail v. Miller"),
+        ("O'Donnell v. Miller", "O'Dell v. Miller"),
         ("Smith v. Jones", ""),
     ] {
         assert!(!fits(name, title), "{name}");

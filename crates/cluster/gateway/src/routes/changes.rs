@@ -9,7 +9,7 @@ use tidemark_api::{ApiError, ChangedDocument, ChangesRequest, ChangesResponse, E
 use tidemark_core::{Commit, DocKey, Index, Timestamp};
 use tidemark_wire::shard::{ListChanges, Scope};
 
-use super::{reading::Reading, search::is_own_commit};
+use super::{reading::Reading, search::is_own_commit, shown::Shown};
 use crate::{
     caller::Caller,
     error::lost_view,
@@ -30,6 +30,16 @@ struct Start {
     through: Commit,
     complete_through: Timestamp,
     clock_lead_ms: u64,
+}
+
+impl Shown for ChangesResponse {
+    fn head(&self) -> String {
+        format!("changes through keyword {}", self.through)
+    }
+
+    fn ids(&self) -> impl Iterator<Item = &str> {
+        self.documents.iter().map(|document| &*document.id)
+    }
 }
 
 impl Gateway {

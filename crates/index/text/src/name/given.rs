@@ -10,6 +10,8 @@ const SOVEREIGNS: &[&str] = &["commonwealth", "people", "state", "territory"];
 
 /// In a shorter word, another letter makes another name: `Johnson` and `Johnston`.
 const LEAST_LETTERS_FOR_A_SLIP: usize = 9;
+/// Two letters are part of too many names.
+const LEAST_LETTERS_OF_A_SHORT_NAME: usize = 3;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct GivenName {
@@ -23,6 +25,8 @@ struct Side {
     party: Party,
     /// The words that have a dot or an apostrophe.
     abbreviated: Vec<String>,
+    /// Those of them that may stand for any name, unlike a person's initials or `O'Dell`.
+    shortened_names: Vec<String>,
     /// Without the spaces, so that `La Rue` is `LaRue`.
     letters: String,
 }
@@ -38,9 +42,20 @@ impl Side {
     fn of(text: &str, words: &[Spoken<'_>]) -> Self {
         let is_abbreviated =
             |word: &&Spoken<'_>| word.text.contains(' ') || text[word.place.end..].starts_with('.');
+        let may_be_name = |word: &&Spoken<'_>| {
+            let first_letters = word.text.split(' ').next().unwrap_or_default().len();
+            !text[word.place.clone()].trim_end_matches('.').contains('.')
+                && first_letters >= LEAST_LETTERS_OF_A_SHORT_NAME
+        };
         let party = Party::of(&Vec::from_iter(words.iter().map(|word| &*word.text)));
         Self {
             abbreviated: words.iter().filter(is_abbreviated).map(|word| word.text.clone()).collect(),
+            shortened_names: words
+                .iter()
+                .filter(is_abbreviated)
+                .filter(may_be_name)
+                .map(|word| word.text.clone())
+                .collect(),
             letters: party.words.iter().flat_map(|word| word.spellings[0].split(' ')).collect(),
             party,
         }
@@ -49,8 +64,12 @@ impl Side {
     fn shortens(&self, own: &PartyWord, other: &PartyWord, takes_initials: bool) -> bool {
         let written = &own.spellings[0];
         // An initial bears out no telling word, though a party may have nothing else: `B. & O. R. Co.`
-        let may_be_short =
-            if written.len() == 1 { takes_initials } else { self.abbreviated.contains(written) };
+        let may_be_short = match other.kind {
+            _ if written.len() == 1 => takes_initials,
+            // `St.` has a known meaning, which is not `Stewart`.
+            Kind::Telling => own.kind == Kind::Telling && self.shortened_names.contains(written),
+            _ => self.abbreviated.contains(written),
+        };
         may_be_short && own.kind != Kind::Government && is_shortened(written, &other.spellings[0])
     }
 

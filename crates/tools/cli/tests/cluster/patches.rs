@@ -1,10 +1,13 @@
 //! The op `patch`, and `tidemark patch`.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tidemark_client::api::{Fields, Op};
+use tidemark_client::{
+    Client, ClientOptions,
+    api::{ErrorCode, Fields, Op},
+};
 use tidemark_core::Revision;
 
 use crate::{
@@ -96,6 +99,55 @@ async fn patches_and_corrections_that_meet_lose_nothing_unreported() {
     for rank in 0..20 {
         race(rank).await;
     }
+}
+
+#[tokio::test]
+async fn no_field_goes_back_while_nodes_fail() {
+    let mut cluster = Cluster::start().await;
+    cluster.load(&ranked(0..1)).await;
+    let (urls, reader, is_over) = (cluster.local.urls(), Gateway::new(cluster.url.clone()), Cell::new(false));
+    let count_up = async |writer: usize| {
+        let (client, field) = (Client::new(&ClientOptions::new(&urls)).unwrap(), format!("field-{writer}"));
+        let mut saved = 0;
+        for value in 1.. {
+            let set = Fields::from_value(&json!({&field: value})).unwrap();
+            match client.patch(vec![Op::patch(name(0), Revision(1), set, vec![])], PATIENCE).await {
+                Ok(answer) => {
+                    saved = value;
+                    let read = json!({"ids": [name(0)], "session": answer.session});
+                    if let Ok(now) = reader.post("/v1/indexes/keyword/read", read).await {
+                        assert_eq!(now["documents"][0]["fields"][&field], value);
+                    }
+                }
+                Err(error) => assert_eq!(error.code(), Some(ErrorCode::NeedsStamp), "{error}"),
+            }
+            if is_over.get() && saved == value {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        (field, saved)
+    };
+    let faults = async {
+        for place in 0..cluster.local.nodes.len() {
+            let node = &mut cluster.local.nodes[place];
+            if node.url().as_ref() == Some(&urls[0]) {
+                continue;
+            }
+            node.pause();
+            tokio::time::sleep(Duration::from_millis(700)).await;
+            if place % 2 == 0 {
+                node.kill().await
+            } else {
+                node.resume()
+            }
+            cluster.start_stopped().await;
+        }
+        is_over.set(true);
+    };
+    let (counts, ()) = tokio::join!(join_all((0..3).map(&count_up)), faults);
+    let now = held(&reader, 0).await;
+    assert!(counts.iter().all(|(field, saved)| now["fields"][field] == *saved), "{now} after {counts:?}");
 }
 
 #[tokio::test]
