@@ -59,14 +59,20 @@ pub(crate) fn spread_half(kept: &[u8; 4], cells: &[u8]) -> __m256i {
     _mm256_shuffle_epi8(pair(from(0), from(u16::from_le_bytes([a, b]).count_ones())), shuffle)
 }
 
+/// The shuffle that moves those of eight bytes whose bits are `kept` to the front.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(crate) fn packing(kept: u8) -> __m128i {
+    _mm_cvtsi64_si128(i64::from_le_bytes(PACKS[usize::from(kept)]))
+}
+
 /// Writes the cells whose bits are `kept` to the start of `packed`. It may change the rest of that too.
 #[inline]
 #[target_feature(enable = "avx2,popcnt")]
 pub(crate) fn pack(kept: u64, cells: &[u8; 64], packed: &mut [u8; 64]) {
     let mut end = 0;
     for (bits, &eight) in kept.to_le_bytes().into_iter().zip(cells.as_chunks::<8>().0) {
-        let shuffle = _mm_cvtsi64_si128(i64::from_le_bytes(PACKS[usize::from(bits)]));
-        let own = _mm_shuffle_epi8(_mm_cvtsi64_si128(i64::from_le_bytes(eight)), shuffle);
+        let own = _mm_shuffle_epi8(_mm_cvtsi64_si128(i64::from_le_bytes(eight)), packing(bits));
         packed[end..end + 8].copy_from_slice(&_mm_cvtsi128_si64(own).to_le_bytes());
         end += bits.count_ones() as usize;
     }

@@ -11,7 +11,7 @@
 //! Later rows are longer, so more of them have the word. The first quads have coarse cells, and the others full ones.
 //! Then comes a byte for each quad with its greatest class, its *peak*. The sketch's size tells where the full cells begin.
 
-use std::{hint::select_unpredictable, ops::Range};
+use std::hint::select_unpredictable;
 
 use super::{NewList, writer::is_dense};
 use crate::{
@@ -21,8 +21,7 @@ use crate::{
 
 pub(crate) const STRIP_ROWS: u32 = 512;
 pub(crate) const QUAD_ROWS: u32 = 2 * STRIP_ROWS;
-/// The peaks that are read at once, which are those of the largest zone.
-pub(crate) const STRETCH: usize = 16;
+pub(crate) const PEAKS_AT_ONCE: usize = 64;
 
 /// A byte for each cell of half a strip, or half a byte for each cell of a whole one.
 pub(crate) type Line = [u8; LINE];
@@ -129,7 +128,7 @@ static READINGS: [Readings; 2] = {
 #[derive(Clone, Copy)]
 pub(crate) struct Sketch<'a> {
     lines: &'a [Line],
-    /// Goes on for a [`STRETCH`] past the last quad.
+    /// Goes on for [`PEAKS_AT_ONCE`] past the last quad.
     peaks: &'a [u8],
     full_from: FullFrom,
 }
@@ -187,7 +186,7 @@ impl<'a> Sketch<'a> {
     pub fn write(list: NewList<'_>, lengths: &Lengths, out: &mut Vec<u8>) {
         let (full_from, quads) = (Self::full_from(list, lengths), lengths.rows().div_ceil(QUAD_ROWS));
         let (first, bytes) = (out.len(), full_from.place_of(quads * QUAD_ROWS));
-        out.resize(first + bytes + quads as usize + STRETCH, 0);
+        out.resize(first + bytes + quads as usize + PEAKS_AT_ONCE, 0);
         let (cells, peaks) = out[first..].split_at_mut(bytes);
         let (mut last_quad, mut peak) = (0, 0);
         for (&row, &tf) in list.rows.iter().zip(list.tfs) {
@@ -215,17 +214,18 @@ impl<'a> Sketch<'a> {
     #[inline]
     pub fn read(stored: &'a [u8], rows: u32) -> Self {
         let quads = rows.div_ceil(QUAD_ROWS) as usize;
-        let lines = stored.len().saturating_sub(quads + STRETCH) / LINE;
+        let lines = stored.len().saturating_sub(quads + PEAKS_AT_ONCE) / LINE;
         let mut reader = Reader(stored);
         Self {
             lines: reader.array(lines),
-            peaks: reader.array(quads + STRETCH),
+            peaks: reader.array(quads + PEAKS_AT_ONCE),
             full_from: FullFrom((4 * quads).saturating_sub(lines) as u32 * STRIP_ROWS),
         }
     }
 
-    pub fn first_full_quad(&self) -> Option<usize> {
-        Some((self.full_from.0 / QUAD_ROWS) as usize).filter(|quad| quad + STRETCH < self.peaks.len())
+    /// It may be the one after the last.
+    pub fn first_full_quad(&self) -> usize {
+        (self.full_from.0 / QUAD_ROWS) as usize
     }
 
     #[inline(always)]
@@ -253,14 +253,14 @@ impl<'a> Sketch<'a> {
 
     /// The greatest class in each quad from `first` on.
     #[inline(always)]
-    pub fn peaks(&self, first: usize) -> &[u8; STRETCH] {
+    pub fn peaks(&self, first: usize) -> &[u8; PEAKS_AT_ONCE] {
         self.peaks[first..].first_chunk().expect("the peaks are padded")
     }
 
     #[inline(always)]
-    pub fn prefetch_peaks(&self, quads: Range<usize>) {
-        prefetch(self.peaks, quads.start);
-        prefetch(self.peaks, quads.end);
+    pub fn prefetch_peaks(&self, first: usize) {
+        prefetch(self.peaks, first);
+        prefetch(self.peaks, first + PEAKS_AT_ONCE - 1);
     }
 
     #[inline(always)]

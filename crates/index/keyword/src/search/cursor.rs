@@ -3,14 +3,16 @@
 use std::ops::Range;
 
 use super::{
-    kernels::{Kernels, LANES},
+    kernels::{Kernels, LANES, Out},
     window::Table,
 };
 use crate::{
     encoding::prefetch,
-    postings::{BLOCK, Blocks},
+    postings::{BLOCK, Blocks, PEAKS_AT_ONCE},
 };
 
+/// How many blocks ahead one is asked for.
+const AHEAD: usize = 3;
 /// The postings that are copied between two tests for the end.
 const STEP: usize = 2 * LANES;
 
@@ -21,13 +23,13 @@ pub(super) struct Cursor {
     block: usize,
     /// The first posting there that has not been taken. It is past the block's own only at the list's end.
     next: usize,
-    /// The last block that has been asked for.
+    /// The blocks before this one have been asked for, or passed.
     fetched: usize,
 }
 
 impl Default for Cursor {
     fn default() -> Self {
-        Self { rows: [u32::MAX; BLOCK + STEP], block: 0, next: 0, fetched: 0 }
+        Self { rows: [u32::MAX; _], block: 0, next: 0, fetched: 0 }
     }
 }
 
@@ -40,86 +42,112 @@ pub(super) struct Sparse<'a> {
     pub tfs: &'a [u8],
 }
 
-impl Sparse<'_> {
+/// Where a piece's postings go.
+pub(super) struct Room<'r> {
+    pub offsets: &'r mut [u16],
+    pub tfs: &'r mut [u8],
+    /// The table's entries for their tfs, up to 15.
+    pub bounds: &'r mut [u8],
+    pub table: Table,
+}
+
+impl Room<'_> {
     #[inline(always)]
-    fn prefetch_block(&self, block: usize) {
-        self.blocks.prefetch_block(block);
-        self.blocks.prefetch_table_after(block);
-        (1..3).for_each(|line| prefetch(self.tfs, BLOCK * block + 64 * line));
+    fn at(&mut self, place: usize) -> Out<'_> {
+        let lanes = place..place + LANES;
+        Out {
+            offsets: self.offsets[lanes.clone()].first_chunk_mut().expect("they are so many"),
+            tfs: self.tfs[lanes.clone()].first_chunk_mut().expect("they are so many"),
+            bounds: self.bounds[lanes].first_chunk_mut().expect("they are so many"),
+        }
     }
 }
 
 impl Cursor {
     /// Starts a list, whose first block has been asked for.
     #[inline(always)]
-    pub fn begin(&mut self, list: &Sparse<'_>) {
-        self.fetched = 0;
+    pub fn begin(&mut self, list: &Sparse<'_>, row: u32) {
+        self.fetched = 1;
         self.unpack(list, 0);
+        self.expect(list, row);
     }
 
     #[inline(always)]
     fn unpack(&mut self, list: &Sparse<'_>, block: usize) {
+        self.fetched = self.fetched.max(block + 1);
+        self.fetch_before(list, block + 1 + AHEAD);
         list.blocks.unpack(block, self.rows.first_chunk_mut().expect("it has a block"));
         (self.block, self.next) = (block, 0);
     }
 
-    /// Starts loading the blocks of some rows, which must not come before those of the last call.
     #[inline(always)]
-    pub fn expect(&mut self, list: &Sparse<'_>, rows: Range<u32>) {
-        if list.blocks.last_row(self.fetched + 1) < rows.start {
-            self.fetched = list.blocks.covering(rows.start, self.fetched) - 1;
-            prefetch(list.tfs, BLOCK * (self.fetched + 1));
-        }
-        while list.blocks.last_row(self.fetched) < rows.end {
+    fn fetch_before(&mut self, list: &Sparse<'_>, end: usize) {
+        while self.fetched < end.min(list.blocks.blocks()) {
+            list.blocks.prefetch_block(self.fetched);
+            list.blocks.prefetch_table_after(self.fetched);
+            (1..3).for_each(|line| prefetch(list.tfs, BLOCK * self.fetched + 64 * line));
             self.fetched += 1;
-            list.prefetch_block(self.fetched);
         }
     }
 
-    /// Passes over the postings before a row, and returns the next.
+    /// Starts loading the blocks from a later row on, if they are far away.
     #[inline(always)]
-    pub fn seek(&mut self, kernels: impl Kernels, list: &Sparse<'_>, row: u32) -> usize {
-        if self.rows[self.next] < row {
-            if list.blocks.last_row(self.block) < row {
-                self.unpack(list, list.blocks.covering(row, self.block));
-            }
-            self.next = self.rank(kernels, row);
+    pub fn expect(&mut self, list: &Sparse<'_>, row: u32) {
+        if list.blocks.last_row(self.fetched - 1) < row {
+            self.fetched = list.blocks.covering(row, self.fetched);
+            prefetch(list.tfs, BLOCK * self.fetched);
+            self.fetch_before(list, self.fetched + 2);
         }
-        BLOCK * self.block + self.next
     }
 
-    /// Writes the postings of a piece's rows, to whose start it has moved: their rows, counted from that, and the table's
-    /// entries for their tfs. It may write [`STEP`] more than it says.
+    /// Passes over the postings before a row.
+    #[inline(always)]
+    pub fn seek(&mut self, kernels: impl Kernels, list: &Sparse<'_>, row: u32) {
+        if list.blocks.last_row(self.block) < row {
+            self.unpack(list, list.blocks.covering(row, self.block));
+        }
+        self.next = self.rank(kernels, row);
+    }
+
+    /// Writes the postings of a piece's rows, to whose start it has moved. If that has gaps, `slots` are its quads'. It may
+    /// write a [`STEP`] more than it says.
     #[inline(always)]
     pub fn take(
         &mut self,
         kernels: impl Kernels,
         list: &Sparse<'_>,
         rows: Range<u32>,
-        table: &Table,
-        (offsets, bounds): (&mut [u16], &mut [u8]),
+        slots: Option<&[u8; PEAKS_AT_ONCE]>,
+        mut room: Room<'_>,
     ) -> usize {
-        let mut count = 0;
+        let (mut count, table) = (0, room.table);
         loop {
-            let is_last = list.blocks.last_row(self.block) >= rows.end;
-            let end = if is_last { self.rank(kernels, rows.end) } else { BLOCK };
-            let (tfs, mut next) = (&list.tfs[BLOCK * self.block..], self.next);
-            let (offsets, bounds) = (&mut offsets[count..], &mut bounds[count..]);
-            let room = offsets.as_chunks_mut::<STEP>().0.iter_mut().zip(bounds.as_chunks_mut::<STEP>().0);
-            for (offsets, bounds) in room {
-                let (own, tfs) = (&self.rows[next..next + STEP], &tfs[next..next + STEP]);
+            // A branch on this is settled far sooner than one on the rows.
+            let ends_here = list.blocks.last_row(self.block) >= rows.end;
+            let (first, tfs) = (self.next, &list.tfs[BLOCK * self.block..]);
+            let end = if ends_here { self.rank(kernels, rows.end) } else { BLOCK };
+            let mut next = first;
+            loop {
+                let (own, tfs) =
+                    (self.rows[next..next + STEP].as_chunks().0, tfs[next..next + STEP].as_chunks().0);
                 for half in 0..STEP / LANES {
-                    offsets.as_chunks_mut().0[half] = kernels.offsets(&own.as_chunks().0[half], rows.start);
-                    bounds.as_chunks_mut().0[half] =
-                        kernels.look_up(table, &tfs.as_chunks().0[half].map(|tf| tf.min(15)));
+                    let (own, tfs) = (&own[half], tfs[half]);
+                    let bounds = kernels.look_up(&table, &tfs.map(|tf| tf.min(15)));
+                    if let Some(slots) = slots {
+                        count += kernels.keep((own, tfs, bounds), rows.start, slots, room.at(count));
+                    } else {
+                        let out = room.at(count + next - first + LANES * half);
+                        (*out.offsets, *out.tfs, *out.bounds) =
+                            (kernels.offsets(own, rows.start), tfs, bounds);
+                    }
                 }
                 next += STEP;
                 if next >= end {
                     break;
                 }
             }
-            count += end - self.next;
-            if is_last {
+            count += if slots.is_none() { end - first } else { 0 };
+            if ends_here {
                 self.next = end;
                 return count;
             }

@@ -10,9 +10,9 @@ use fixedbitset::Block;
 
 use super::{
     plan::Plan,
-    route::{Piece, Route},
+    route::{Piece, Route, SLOTS},
 };
-use crate::postings::{QUAD_ROWS, STRETCH};
+use crate::postings::QUAD_ROWS;
 
 /// Rows are listed if at most one in this many passes, and that takes no more than these nanoseconds for each row of
 /// the segment.
@@ -21,13 +21,13 @@ const MOST_LISTING_COST: f32 = 0.02;
 /// If under this share of the route's rows pass, they are *scarce*. Probing them all is then no dearer than a sweep.
 const SCARCE_SHARE: f32 = 0.004;
 /// Masks are also used if without them over so many rows of a quad stay alive.
-const ALIVE_A_QUAD: f32 = 1.5;
+const ALIVE_A_QUAD: f32 = 1.0;
 /// They stay on once the filter has turned away a finalist for each quad of a window. Windows smaller than this come
 /// first, when there is no threshold and every row is a finalist.
 const TELLING_QUADS: usize = 64;
 
-/// A bit for each row of a piece, by quad and strip.
-pub(super) type Passing = [[[Block; 8]; 2]; STRETCH];
+/// A bit for each row of a piece, by strip.
+pub(super) type Passing = [[Block; 8]; 2 * SLOTS];
 
 #[derive(Default)]
 pub(super) struct Masks {
@@ -93,11 +93,13 @@ impl Masks {
     /// Makes a piece's masks, if they are on.
     #[inline(always)]
     pub fn of(&mut self, plan: &Plan<'_>, piece: Piece) -> Option<&Passing> {
-        let (filter, rows) = (plan.filter.filter(|_| self.are_on)?, piece.rows());
-        let blocks = &mut self.passing.as_flattened_mut().as_flattened_mut()[..rows.len() / 64];
-        blocks.fill(Block::MAX);
-        let count = blocks.len().min((plan.lengths.rows() - rows.start).div_ceil(64) as usize);
-        self.are_exact &= filter.sift(rows.start, &mut blocks[..count]);
+        let (filter, mut left) = (plan.filter.filter(|_| self.are_on)?, self.passing.as_flattened_mut());
+        left.fill(Block::MAX);
+        for rows in piece.runs() {
+            let count = (rows.end.min(plan.lengths.rows()) - rows.start).div_ceil(64) as usize;
+            self.are_exact &=
+                filter.sift(rows.start, left.split_off_mut(..count).expect("the piece has room"));
+        }
         Some(&self.passing)
     }
 

@@ -1,21 +1,31 @@
 //! The quads of a segment that a search goes through, which are those that its filter leaves.
 
-use std::ops::Range;
+use std::{array, iter, ops::Range};
 
 use fixedbitset::FixedBitSet;
 
 use super::plan::Plan;
-use crate::postings::{QUAD_ROWS, STRETCH};
+use crate::{
+    encoding::ones,
+    postings::{PEAKS_AT_ONCE, QUAD_ROWS},
+};
 
+/// The most quads in a piece. A byte for each of their rows fits the first-level cache.
+pub(super) const SLOTS: usize = 16;
+/// Stands for no slot, or for the quad of a slot that has none. A byte shuffle gives 0 for it.
+pub(super) const NOWHERE: u8 = 0x80;
+/// The most quads from a piece's first to its last. Rows counted from its first fit 16 bits, with a quad to spare.
+const MOST_SPAN: usize = PEAKS_AT_ONCE - 1;
 /// The furthest that anything looks ahead, in quads.
 pub(super) const MOST_AHEAD: usize = 32;
 
-/// Some of the route's quads that lie close together in one zone. Their rows are added up at once.
+/// Some of the route's quads in one zone, whose rows are added up at once. They take one *slot* after another, and a
+/// row's *offset* is its place among the rows of those.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Piece {
     pub first: usize,
     /// A bit for each quad from the first on.
-    pub quads: u16,
+    quads: u64,
 }
 
 impl Piece {
@@ -24,29 +34,72 @@ impl Piece {
         self.quads.count_ones() as usize
     }
 
-    /// From its first quad to its last, with those between that the filter rules out.
+    /// A bit for each slot that it fills.
     #[inline(always)]
-    pub fn span(self) -> Range<usize> {
-        self.first..self.first + (u16::BITS - self.quads.leading_zeros()) as usize
+    pub fn filled(self) -> u16 {
+        ((1_u32 << self.count()) - 1) as u16
     }
 
-    /// Those of its span.
+    #[inline(always)]
+    pub fn has_gaps(self) -> bool {
+        self.quads & (self.quads + 1) != 0
+    }
+
+    /// From its first row to its last, with those in its gaps.
     #[inline(always)]
     pub fn rows(self) -> Range<u32> {
-        self.span().start as u32 * QUAD_ROWS..self.span().end as u32 * QUAD_ROWS
+        self.first as u32 * QUAD_ROWS
+            ..(self.first as u32 + u64::BITS - self.quads.leading_zeros()) * QUAD_ROWS
+    }
+
+    /// The rows between its gaps.
+    #[inline(always)]
+    pub fn runs(self) -> impl Iterator<Item = Range<u32>> {
+        let row = move |quad| (self.first as u32 + quad) * QUAD_ROWS;
+        let mut edges = ones(self.quads ^ self.quads << 1).map(row);
+        iter::from_fn(move || Some(edges.next()?..edges.next()?))
+    }
+
+    /// The row must be one of its own.
+    #[inline(always)]
+    pub fn offset_of(self, row: u32) -> u16 {
+        let slot = (self.quads & ((1 << ((row / QUAD_ROWS) as usize - self.first)) - 1)).count_ones();
+        (slot * QUAD_ROWS + row % QUAD_ROWS) as u16
+    }
+
+    /// Each slot's quad, counted from the first.
+    #[inline(always)]
+    pub fn quads(self) -> [u8; SLOTS] {
+        if !self.has_gaps() {
+            return array::from_fn(
+                |slot| if (slot as u8) < self.count() as u8 { slot as u8 } else { NOWHERE },
+            );
+        }
+        let mut quads = [NOWHERE; SLOTS];
+        quads.iter_mut().zip(ones(self.quads)).for_each(|(own, quad)| *own = quad as u8);
+        quads
+    }
+
+    /// Each quad's slot, from the first on.
+    #[inline(always)]
+    pub fn slots(self) -> [u8; PEAKS_AT_ONCE] {
+        let mut slots = [NOWHERE; PEAKS_AT_ONCE];
+        ones(self.quads).zip(0..).for_each(|(quad, slot)| slots[quad as usize % PEAKS_AT_ONCE] = slot);
+        slots
     }
 }
 
 #[derive(Default)]
 pub(super) struct Route {
+    /// Both go on for a block past the segment's end.
     wanted: FixedBitSet,
+    /// The quads that no piece reaches into from before: those that begin a zone, or a sketch's full cells.
+    cuts: FixedBitSet,
     /// The first `count` ascend, and copies of the last follow them.
     quads: Vec<u32>,
     count: usize,
     /// The place of the next piece's first quad.
     next: usize,
-    /// The quads that no piece reaches into from before: those that begin a zone, or a sketch's full cells.
-    cuts: FixedBitSet,
 }
 
 impl Route {
@@ -54,7 +107,7 @@ impl Route {
     pub fn begin_segment(&mut self, plan: &Plan<'_>, listed: Option<&[u32]>) {
         let quads = plan.lengths.rows().div_ceil(QUAD_ROWS) as usize;
         self.wanted.clear();
-        self.wanted.grow(quads);
+        self.wanted.grow(quads + 64);
         self.quads.clear();
         match (listed, plan.quads) {
             (Some(rows), _) => self.wanted.extend(rows.iter().map(|row| (row / QUAD_ROWS) as usize)),
@@ -68,9 +121,11 @@ impl Route {
             self.quads.extend(self.wanted.ones().map(|quad| quad as u32));
         }
         (self.count, self.next) = (self.quads.len(), 0);
-        self.quads.resize(self.count + 2 * MOST_AHEAD, self.quads.last().copied().unwrap_or(0));
-        self.cuts.clone_from(plan.lengths.zone_starts());
-        self.cuts.extend(plan.sketches.iter().filter_map(|own| own.sketch.first_full_quad()));
+        self.quads.resize(self.count + SLOTS + MOST_AHEAD, self.quads.last().copied().unwrap_or(0));
+        self.cuts.clear();
+        self.cuts.grow(quads + 64);
+        self.cuts.union_with(plan.lengths.zone_starts());
+        self.cuts.extend(plan.sketches.iter().map(|own| own.sketch.first_full_quad()));
     }
 
     /// How many quads it has in all.
@@ -89,27 +144,20 @@ impl Route {
         &self.quads[self.next..]
     }
 
-    /// The next piece, which spans at most so many quads. At the end it is the last quad again.
+    /// The next piece, which has at most so many quads.
     #[inline(always)]
     pub fn piece(&self, most_quads: usize) -> Piece {
-        self.piece_at(self.next, most_quads)
-    }
-
-    #[inline(always)]
-    pub fn piece_after(&self, piece: Piece) -> Piece {
-        self.piece_at(self.next + piece.count(), usize::MAX)
-    }
-
-    #[inline(always)]
-    fn piece_at(&self, place: usize, most_quads: usize) -> Piece {
-        let first = self.quads[place] as usize;
-        // No zone reaches into the next block of bits, or is longer than a stretch.
-        let cuts = self.cuts.as_slice()[first / 64] >> (first % 64) & !1;
-        let span = (cuts.trailing_zeros() as usize).min(STRETCH).min(most_quads);
-        let bits = self.wanted.as_slice()[first / 64] >> (first % 64) & ((1 << span) - 1);
-        // It ends at a gap of four quads.
-        let near = bits | bits >> 1 | bits >> 2 | bits >> 3;
-        Piece { first, quads: (bits & ((1 << near.trailing_ones()) - 1)) as u16 }
+        let (coming, first) = (self.coming(), self.coming()[0] as usize);
+        let from_first = |set: &FixedBitSet| {
+            let &[low, high] = set.as_slice()[first / 64..].first_chunk().expect("it goes on");
+            ((low as u128 | (high as u128) << 64) >> (first % 64)) as u64
+        };
+        let last = coming[most_quads.min(SLOTS) - 1] as usize;
+        let span = (last + 1 - first).min((from_first(&self.cuts) & !1).trailing_zeros() as usize);
+        let quads = from_first(&self.wanted) & ((1 << span.min(MOST_SPAN)) - 1);
+        // It ends at a gap of 16 quads, in which a sparse list may have whole blocks.
+        let near = [1, 2, 4, 8_u32].into_iter().fold(quads, |near, shift| near | near >> shift);
+        Piece { first, quads: quads & ((1 << near.trailing_ones()) - 1) }
     }
 
     #[inline(always)]

@@ -1,119 +1,126 @@
-//! Adds up the sparse lists' bounds in one piece, posting by posting, and keeps their rows until the window ends.
-
-use std::ops::Range;
+//! Adds up the sparse lists' bounds in one piece, posting by posting, and keeps the postings until the window ends.
 
 use super::{
-    cursor::Cursor,
+    cursor::{Cursor, Room},
     grow,
-    kernels::{Kernels, LANES},
+    kernels::{Kernels, SOUGHT_AT_ONCE},
     plan::Plan,
-    route::Piece,
+    route::{Piece, SLOTS},
     window::Window,
 };
 use crate::{
     encoding::ones,
-    postings::{BLOCK, CLASSES, LAST_CLASS, Line, QUAD_ROWS, STRETCH},
-    segment::MAX_ZONE_ROWS,
+    postings::{BLOCK, CLASSES, LAST_CLASS, Line, QUAD_ROWS},
 };
 
 /// The postings that are added between two tests for the end.
 const STEP: usize = 8;
 /// With fewer postings than this for each quad, going through them again is quicker than going through all the sums.
 const FEW_A_QUAD: usize = 8;
+/// With more rows than this sought in a piece, one pass over its postings is quicker than a search for each.
+const MANY_SOUGHT: usize = 10;
+/// What one list may write for one piece.
+const MOST_WRITTEN: usize = SLOTS * QUAD_ROWS as usize + BLOCK;
 
-/// A byte for each row of a strip.
+/// A byte for each row of a strip, and for each of a piece.
 pub(super) type Strip = [Line; 8];
+pub(super) type Sums = [[Strip; 2]; SLOTS];
 
-/// There is one for any row of 16 bits, so that none has to be checked. Only a piece's are used.
+/// There is a sum for any offset of 16 bits, so that none has to be checked.
 #[repr(C, align(64))]
-struct Sums([u8; 1 << u16::BITS]);
+struct ByOffset([u8; 1 << u16::BITS]);
 
-impl Default for Sums {
+impl Default for ByOffset {
     fn default() -> Self {
         Self([0; _])
     }
 }
 
-/// One list's postings in one piece.
-#[derive(Clone, Copy)]
-struct Span {
-    /// Where they end among the offsets.
-    end: u32,
-    /// From a place among the offsets to its posting. It wraps.
-    to_posting: u32,
+/// Some postings among which a row was found.
+#[derive(Clone, Copy, Default)]
+struct Found {
+    /// A bit for each from the `first` on that is the row's. The last may be past its piece's.
+    lanes: u64,
+    first: u32,
+    piece: u16,
+    /// That of the row, among those sought.
+    place: u16,
 }
 
 #[derive(Default)]
 pub(super) struct Scatter {
     /// One for each sparse list, and any that other segments needed.
     cursors: Vec<Cursor>,
-    /// The rows of the window's postings, by piece and then by list, each counted from its piece's first.
+    /// They have taken or passed the postings before this.
+    next_row: u32,
+    /// The window's postings, by piece and then by list. Tfs are capped as in the lists.
     offsets: Vec<u16>,
-    /// For each piece and list.
-    spans: Vec<Span>,
-    /// Each piece's first row, and where its offsets start.
-    first_rows: Vec<u32>,
-    starts: Vec<u32>,
-    /// The places of the last piece's offsets, and their bounds.
-    last: Range<usize>,
+    tfs: Vec<u8>,
+    /// A 0, and then where the postings of each piece and list end.
+    ends: Vec<u32>,
+    /// Where the current piece's start, and their bounds.
+    start: usize,
     bounds: Vec<u8>,
     /// Between pieces they are 0.
-    sums: Box<Sums>,
+    sums: Box<ByOffset>,
+    found: Vec<Found>,
 }
 
 impl Scatter {
     #[inline(always)]
-    pub fn begin_segment(&mut self, plan: &Plan<'_>, first: Piece) {
+    pub fn begin_segment(&mut self, plan: &Plan<'_>, first_row: u32) {
         grow(&mut self.cursors, plan.sparse.len(), Cursor::default());
         for (cursor, list) in self.cursors.iter_mut().zip(&plan.sparse) {
-            cursor.begin(list);
-            cursor.expect(list, first.rows());
+            cursor.begin(list, first_row);
         }
+        self.next_row = 0;
     }
 
     pub fn begin_window(&mut self) {
-        self.spans.clear();
-        self.first_rows.clear();
-        self.starts.clear();
-        self.last = 0..0;
+        self.ends.clear();
+        self.ends.push(0);
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.cursors) + size_of_val(&*self.offsets) + self.spans.capacity() * size_of::<Span>()
+        let postings = size_of_val(&*self.offsets) + self.tfs.len() + self.bounds.len();
+        size_of_val(&*self.cursors)
+            + postings
+            + size_of_val(&*self.found)
+            + self.ends.capacity() * size_of::<u32>()
     }
 
     /// Those of the whole window.
     #[inline(always)]
     pub fn postings(&self) -> usize {
-        self.last.end
+        self.ends.last().map_or(0, |&end| end as usize)
     }
 
-    /// Adds up the window's current piece, and starts loading the next.
+    /// Adds up the window's current piece, and starts loading the lists from a later row on.
     #[inline(always)]
-    pub fn add(
-        &mut self,
-        kernels: impl Kernels,
-        plan: &Plan<'_>,
-        window: &Window,
-        piece: Piece,
-        next: Piece,
-    ) {
+    pub fn add(&mut self, kernels: impl Kernels, plan: &Plan<'_>, window: &Window, later_row: u32) {
         // A tf of 15 stands for all larger ones.
         let classes = std::array::from_fn(|tf| if tf < 15 { CLASSES[tf] } else { LAST_CLASS });
-        let (start, rows, mut count) = (self.last.end, piece.rows(), 0);
-        self.first_rows.push(rows.start);
-        self.starts.push(start as u32);
+        let (piece, start, mut count) = (window.piece(), self.postings(), 0);
+        let follows_gap = std::mem::replace(&mut self.next_row, piece.rows().end) != piece.rows().start;
+        let slots = piece.has_gaps().then(|| piece.slots());
         for (cursor, list) in self.cursors.iter_mut().zip(&plan.sparse) {
-            cursor.expect(list, next.rows());
-            grow(&mut self.offsets, start + count + MAX_ZONE_ROWS + BLOCK, 0);
-            grow(&mut self.bounds, count + MAX_ZONE_ROWS + BLOCK, 0);
-            let to_posting = cursor.seek(kernels, list, rows.start).wrapping_sub(start + count) as u32;
-            let table = kernels.look_up(window.table(list.list), &classes);
-            let room = (&mut self.offsets[start + count..], &mut self.bounds[count..]);
-            count += cursor.take(kernels, list, rows.clone(), &table, room);
-            self.spans.push(Span { end: (start + count) as u32, to_posting });
+            if follows_gap {
+                cursor.seek(kernels, list, piece.rows().start);
+            }
+            grow(&mut self.offsets, start + count + MOST_WRITTEN, 0);
+            grow(&mut self.tfs, start + count + MOST_WRITTEN, 0);
+            grow(&mut self.bounds, count + MOST_WRITTEN, 0);
+            let room = Room {
+                offsets: &mut self.offsets[start + count..],
+                tfs: &mut self.tfs[start + count..],
+                bounds: &mut self.bounds[count..],
+                table: kernels.look_up(window.table(list.list), &classes),
+            };
+            count += cursor.take(kernels, list, piece.rows(), slots.as_ref(), room);
+            self.ends.push((start + count) as u32);
+            cursor.expect(list, later_row);
         }
-        self.last = start..start + count;
+        self.start = start;
         if count > 0 {
             self.bounds[count..][..STEP].fill(0);
             let padded = count.next_multiple_of(STEP);
@@ -121,61 +128,97 @@ impl Scatter {
         }
     }
 
+    /// Whether the current piece's postings are few for so many quads.
     #[inline(always)]
-    pub fn are_few(&self, piece: Piece) -> bool {
-        self.last.len() < FEW_A_QUAD * piece.span().len()
+    pub fn are_few(&self, quads: usize) -> bool {
+        self.postings() - self.start < FEW_A_QUAD * quads
     }
 
-    /// Visits each posting's row, counted from the piece's first, if its sum reaches what its quad needs. It clears
-    /// the sums if `CLEARS`, and then visits no row twice, provided that no need is 0.
+    /// Visits each posting's offset if its sum reaches what its slot needs. It clears the sums if `CLEARS`, and then
+    /// visits no row twice, provided that no need is 0.
     #[inline(always)]
-    pub fn reaching<const CLEARS: bool>(&mut self, needs: &[u8; STRETCH], mut visit: impl FnMut(u32, u8)) {
-        for &offset in &self.offsets[self.last.clone()] {
+    pub fn reaching<const CLEARS: bool>(&mut self, needs: &[u8; SLOTS], mut visit: impl FnMut(u32, u8)) {
+        for &offset in &self.offsets[self.start..self.postings()] {
             let sum = &mut self.sums.0[usize::from(offset)];
             let sum = if CLEARS { std::mem::take(sum) } else { *sum };
-            if sum >= needs[usize::from(offset) / QUAD_ROWS as usize % STRETCH] {
+            if sum >= needs[usize::from(offset) / QUAD_ROWS as usize % SLOTS] {
                 visit(offset.into(), sum);
             }
         }
     }
 
-    /// Those of the piece, by quad.
     #[inline(always)]
-    pub fn sums(&mut self) -> &mut [[Strip; 2]; STRETCH] {
+    pub fn sums(&mut self) -> &mut Sums {
         let strips = self.sums.0.as_chunks_mut().0.as_chunks_mut().0;
-        strips.as_chunks_mut().0.first_chunk_mut().expect("they have a zone")
+        strips.as_chunks_mut().0.first_chunk_mut().expect("they have a piece")
     }
 
-    /// That of a row, counted from the piece's first.
     #[inline(always)]
-    pub fn sum(&self, offset: u32) -> u8 {
-        self.sums.0[usize::from(offset as u16)]
+    pub fn sum(&self, offset: u16) -> u8 {
+        self.sums.0[usize::from(offset)]
     }
 
-    /// Undoes [`Self::add`], in all but the quads that are `clear`.
+    /// Undoes [`Self::add`], at least in these slots.
     #[inline(always)]
-    pub fn clear(&mut self, piece: Piece, clear: u16) {
-        let others = !u64::from(clear) & ((1 << piece.span().len()) - 1);
-        if self.last.len() < FEW_A_QUAD * others.count_ones() as usize {
-            self.offsets[self.last.clone()].iter().for_each(|&offset| self.sums.0[usize::from(offset)] = 0);
+    pub fn clear(&mut self, slots: u16) {
+        if self.are_few(slots.count_ones() as usize) {
+            self.offsets[self.start..self.postings()]
+                .iter()
+                .for_each(|&offset| self.sums.0[usize::from(offset)] = 0);
         } else {
-            ones(others).for_each(|quad| self.sums()[quad as usize % STRETCH] = [[[0; _]; _]; _]);
+            ones(slots.into()).for_each(|slot| self.sums()[slot as usize % SLOTS] = [[[0; _]; _]; _]);
         }
     }
 
-    /// Visits each sparse list that has a row of the window, by its place among those, with the row's posting.
+    /// Visits each posting that one of so many `lists` has of one of the window's `rows`: the places of those two, and
+    /// its capped tf. The rows are under 256, and best come piece by piece.
     #[inline(always)]
-    pub fn find(&self, kernels: impl Kernels, lists: usize, row: u32, mut visit: impl FnMut(usize, usize)) {
-        let piece = self.first_rows.partition_point(|&first| first <= row) - 1;
-        let spans = &self.spans[piece * lists..][..lists];
-        let Some(last) = spans.last() else { return };
-        let (start, sought) = (self.starts[piece], (row - self.first_rows[piece]) as u16);
-        let steps = self.offsets[start as usize..].as_chunks().0;
-        for (first, offsets) in (start..last.end).step_by(2 * LANES).zip(steps) {
-            for at in ones(kernels.equal(offsets, sought).into()).map(|lane| first + lane) {
-                let list = spans.partition_point(|span| span.end <= at);
-                if let Some(span) = spans.get(list) {
-                    visit(list, at.wrapping_add(span.to_posting) as usize);
+    pub fn find(
+        &mut self,
+        kernels: impl Kernels,
+        window: &Window,
+        lists: usize,
+        rows: &[u32],
+        mut visit: impl FnMut(usize, usize, u8),
+    ) {
+        let (mut count, mut place) = (0, 0);
+        while let Some(&row) = rows.get(place).filter(|_| lists > 0) {
+            let (number, piece) = window.piece_of(row);
+            let ends = &self.ends[number * lists..][..=lists];
+            if rows.get(place + MANY_SOUGHT).is_some_and(|row| piece.rows().contains(row)) {
+                let own = rows[place..].iter().take_while(|row| piece.rows().contains(row));
+                let own = own.map(|&row| usize::from(piece.offset_of(row)));
+                // The sums are free to say which row each is.
+                own.clone().zip(1..).for_each(|(offset, mark)| self.sums.0[offset] = mark);
+                for (list, &[start, end]) in ends.array_windows().enumerate() {
+                    let postings = start as usize..end as usize;
+                    for (&offset, &tf) in self.offsets[postings.clone()].iter().zip(&self.tfs[postings]) {
+                        if let Some(later) = self.sums.0[usize::from(offset)].checked_sub(1) {
+                            visit(list, place + usize::from(later), tf);
+                        }
+                    }
+                }
+                place += own.map(|offset| self.sums.0[offset] = 0).count();
+                continue;
+            }
+            let (sought, steps) =
+                (piece.offset_of(row), (ends[lists] - ends[0]).div_ceil(SOUGHT_AT_ONCE as u32));
+            grow(&mut self.found, count + steps as usize + 1, Found::default());
+            let found = &mut self.found[..];
+            for (step, offsets) in (0..steps).zip(self.offsets[ends[0] as usize..].as_chunks().0) {
+                let (lanes, first) = (kernels.equal(offsets, sought), ends[0] + step * SOUGHT_AT_ONCE as u32);
+                found[count] = Found { lanes, first, piece: number as u16, place: place as u16 };
+                count += usize::from(lanes != 0);
+            }
+            place += 1;
+        }
+        // Apart from the search, which then takes no branch that could not be foreseen, these overlap.
+        for &Found { lanes, first, piece, place } in &self.found[..count] {
+            let ends = &self.ends[usize::from(piece) * lists + 1..][..lists];
+            for at in ones(lanes).map(|lane| first + lane) {
+                let list = ends.partition_point(|&end| end <= at);
+                if list < lists {
+                    visit(list, place.into(), self.tfs[at as usize]);
                 }
             }
         }
@@ -183,7 +226,7 @@ impl Scatter {
 }
 
 #[inline(never)]
-fn add_each(Sums(sums): &mut Sums, offsets: &[u16], bounds: &[u8]) {
+fn add_each(ByOffset(sums): &mut ByOffset, offsets: &[u16], bounds: &[u8]) {
     for (offsets, bounds) in offsets.as_chunks::<STEP>().0.iter().zip(bounds.as_chunks::<STEP>().0) {
         for (&offset, &bound) in offsets.iter().zip(bounds) {
             let sum = &mut sums[usize::from(offset)];

@@ -3,6 +3,9 @@
 use super::{plan::Sketched, window::Window};
 use crate::postings::Sketch;
 
+/// How many probes are on their way from memory. A processor drops most prefetches of a longer burst.
+const AHEAD: usize = 24;
+
 #[derive(Clone, Copy)]
 struct Alive {
     row: u32,
@@ -40,10 +43,10 @@ impl Survivors {
         self.0.retain(|alive| alive.row < end);
     }
 
-    /// Starts loading the probes of all but the first `known`.
+    /// Starts loading the first probes after the `known` ones.
     #[inline(always)]
     pub fn prefetch(&self, sketch: &Sketch<'_>, known: usize) {
-        self.0[known..].iter().for_each(|alive| sketch.prefetch_row(alive.row));
+        self.0[known..].iter().take(AHEAD).for_each(|alive| sketch.prefetch_row(alive.row));
     }
 
     /// Puts what a sketch says of each row in place of its peak, and drops the rows that then are not alive.
@@ -51,6 +54,7 @@ impl Survivors {
     pub fn probe(&mut self, &Sketched { sketch, weight, .. }: &Sketched<'_>, window: &Window) {
         let (all, mut left) = (&mut self.0[..], 0);
         for at in 0..all.len() {
+            sketch.prefetch_row(all[(at + AHEAD).min(all.len() - 1)].row);
             let Alive { row, slack, piece } = all[at];
             let shares = window.shares(piece as usize);
             let [peak, own] =

@@ -9,18 +9,17 @@ use tidemark_segment::GROUP_ROWS;
 use super::{
     kernels::Kernels,
     plan::{Plan, Sketched},
-    route::Piece,
+    route::{Piece, SLOTS},
 };
 use crate::{
     bm25::{self, Damping},
-    postings::{CLASS_TFS, QUAD_ROWS, STRETCH},
-    segment::MAX_ZONE_ROWS,
+    postings::{CLASS_TFS, QUAD_ROWS, Sketch},
 };
 
 /// Each window costs some waits for memory, so they are as large as the second-level cache allows.
 const MOST_PIECES: usize = 32;
-const MOST_QUADS: usize = MOST_PIECES * STRETCH;
-const _: () = assert!(MAX_ZONE_ROWS == STRETCH * QUAD_ROWS as usize && GROUP_ROWS == QUAD_ROWS);
+const MOST_QUADS: usize = MOST_PIECES * SLOTS;
+const _: () = assert!(GROUP_ROWS == QUAD_ROWS);
 
 /// With no threshold yet, any posting reaches 255 at this scale, and none overflows.
 const MAX_SCALE: f32 = 1e30;
@@ -37,31 +36,28 @@ pub(super) type Table = [u8; 16];
 /// The most that a posting of each class scores in a zone, for a weight of 1.
 pub(super) type Shares = [f32; 16];
 
-/// The most that some sketches add to the score of a row, in each quad from a piece's first on.
+/// The most that some sketches add to the score of a row, in each slot of a piece.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Rest(pub [f32; STRETCH]);
+pub(super) struct Rest(pub [f32; SLOTS]);
 
+#[derive(Default)]
 pub(super) struct Window {
     /// From scores to bounds, and back.
     scale: f32,
     unit: f32,
-    /// For each piece so far, and then for the current one.
+    /// Its `count` pieces so far, and then the current one.
+    pieces: [Piece; MOST_PIECES],
     shares: [Shares; MOST_PIECES],
-    pieces: usize,
+    count: usize,
     pub quads: usize,
+    /// The current piece's [quads](Piece::quads).
+    slotted: [u8; SLOTS],
     /// The least length in the current piece's zone, once there is a piece.
     shortest: Option<u32>,
     /// Each list's in that zone, by class.
     tables: Vec<Table>,
     /// The threshold is read before each window, so while it is rising fast, windows have to be small.
     most_quads: usize,
-}
-
-impl Default for Window {
-    fn default() -> Self {
-        let (scale, unit, pieces, quads, shortest, tables, most_quads) = Default::default();
-        Self { scale, unit, shares: [[0.0; 16]; MOST_PIECES], pieces, quads, shortest, tables, most_quads }
-    }
 }
 
 impl Window {
@@ -72,26 +68,27 @@ impl Window {
     /// Starts an empty one, where a score of `cut` is what a row needs.
     pub fn begin(&mut self, plan: &Plan<'_>, cut: f32) {
         self.scale = (255.0 / cut).min(MAX_SCALE);
-        (self.unit, self.pieces, self.quads, self.shortest) = (self.scale.recip(), 0, 0, None);
+        (self.unit, self.count, self.quads, self.shortest) = (self.scale.recip(), 0, 0, None);
         self.tables.resize(plan.lists.len(), Table::default());
     }
 
     /// How many more quads it may take.
     #[inline(always)]
     pub fn room(&self) -> usize {
-        if self.pieces < MOST_PIECES { self.most_quads - self.quads } else { 0 }
+        if self.count < MOST_PIECES { self.most_quads - self.quads } else { 0 }
     }
 
     /// Works out the bounds for a piece, which is then the current one.
     #[inline(always)]
     pub fn enter(&mut self, kernels: impl Kernels, plan: &Plan<'_>, piece: Piece, damping: Damping) {
+        (self.pieces[self.count], self.slotted) = (piece, piece.quads());
         let shortest = plan.lengths.shortest(piece.first);
         if self.shortest.replace(shortest) == Some(shortest) {
-            return self.shares[self.pieces] = self.shares[self.pieces - 1];
+            return self.shares[self.count] = self.shares[self.count - 1];
         }
         let damping = damping.of(shortest);
         let shares = array::from_fn(|class| bm25::score(1.0, CLASS_TFS[class], damping));
-        self.shares[self.pieces] = shares;
+        self.shares[self.count] = shares;
         for (table, list) in self.tables.iter_mut().zip(&plan.lists) {
             *table = kernels.table(&shares, list.weight * self.scale);
         }
@@ -99,15 +96,34 @@ impl Window {
 
     /// Counts the current piece as one of its own.
     #[inline(always)]
-    pub fn take(&mut self, piece: Piece) {
-        self.pieces += 1;
-        self.quads += piece.count();
+    pub fn take(&mut self) {
+        self.quads += self.piece().count();
+        self.count += 1;
+    }
+
+    /// The current one.
+    #[inline(always)]
+    pub fn piece(&self) -> Piece {
+        self.pieces[self.count % MOST_PIECES]
+    }
+
+    /// The piece that has one of its rows, after its place.
+    #[inline(always)]
+    pub fn piece_of(&self, row: u32) -> (usize, Piece) {
+        let place = self.pieces[..self.count].partition_point(|piece| piece.rows().start <= row) - 1;
+        (place, self.pieces[place])
+    }
+
+    /// A sketch's, for each slot of the current piece.
+    #[inline(always)]
+    pub fn peaks(&self, kernels: impl Kernels, sketch: &Sketch<'_>) -> [u8; SLOTS] {
+        kernels.pick(sketch.peaks(self.piece().first), &self.slotted)
     }
 
     /// The place of the current piece.
     #[inline(always)]
     pub fn current(&self) -> usize {
-        self.pieces
+        self.count
     }
 
     #[inline(always)]
@@ -122,27 +138,21 @@ impl Window {
 
     /// Adds the peaks of some sketches in the current piece.
     #[inline(always)]
-    pub fn add_peaks(
-        &self,
-        kernels: impl Kernels,
-        mut rest: Rest,
-        sketches: &[Sketched<'_>],
-        piece: Piece,
-    ) -> Rest {
+    pub fn add_peaks(&self, kernels: impl Kernels, mut rest: Rest, sketches: &[Sketched<'_>]) -> Rest {
         for own in sketches {
             kernels.add_peaks(
                 &mut rest.0,
-                own.sketch.peaks(piece.first),
-                self.shares(self.pieces),
+                &self.peaks(kernels, &own.sketch),
+                self.shares(self.count),
                 own.weight,
             );
         }
         rest
     }
 
-    /// For each quad, the least sum from which the rest could lift a row to the threshold.
+    /// For each slot, the least sum from which the rest could lift a row to the threshold.
     #[inline(always)]
-    pub fn needs(&self, kernels: impl Kernels, rest: &Rest) -> [u8; STRETCH] {
+    pub fn needs(&self, kernels: impl Kernels, rest: &Rest) -> [u8; SLOTS] {
         // This rounds up, but for a thirtieth that is left for the errors of these steps.
         kernels.whole_parts(&rest.0.map(|rest| 255.97 - rest * (self.scale * (1.0 + MARGIN))))
     }

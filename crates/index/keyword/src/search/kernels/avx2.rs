@@ -4,11 +4,17 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::{Kernels, LANES};
+use super::{In, Kernels, LANES, Out, SOUGHT_AT_ONCE};
 use crate::{
-    postings::STRETCH,
-    search::window::{Shares, Table},
+    postings::{PEAKS_AT_ONCE, QUAD_ROWS},
+    search::{
+        route::SLOTS,
+        window::{Shares, Table},
+    },
+    shuffles::packing,
 };
+
+pub const QUAD_SHIFT: i32 = QUAD_ROWS.ilog2() as i32;
 
 pub fn has_avx2() -> bool {
     is_x86_feature_detected!("avx2")
@@ -98,6 +104,61 @@ impl Kernels for Avx2 {
     }
 
     #[inline(always)]
+    fn keep(
+        self,
+        (rows, tfs, bounds): In<'_>,
+        first: u32,
+        slots: &[u8; PEAKS_AT_ONCE],
+        out: Out<'_>,
+    ) -> usize {
+        let [low, high]: [__m256i; 2] = transmute!(*rows);
+        let mut count = 0;
+        // SAFETY: the features are present.
+        unsafe {
+            let (first, most) = (_mm256_set1_epi32(first as i32), _mm256_set1_epi32(u16::MAX.into()));
+            let low = _mm256_min_epu32(_mm256_sub_epi32(low, first), most);
+            let high = _mm256_min_epu32(_mm256_sub_epi32(high, first), most);
+            let rows = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(low, high));
+            let [low, high]: [__m128i; 2] = transmute!(_mm256_srli_epi16::<QUAD_SHIFT>(rows));
+            let slots: __m128i = transmute!(self.pick(slots, &transmute!(_mm_packus_epi16(low, high))));
+            let offsets: [__m128i; 2] = transmute!(_mm256_or_si256(
+                _mm256_slli_epi16::<QUAD_SHIFT>(_mm256_cvtepu8_epi16(slots)),
+                _mm256_and_si256(rows, _mm256_set1_epi16(QUAD_ROWS as i16 - 1)),
+            ));
+            let (kept, tfs, bounds) =
+                ((!_mm_movemask_epi8(slots)).to_le_bytes(), transmute!(tfs), transmute!(bounds));
+            // Each posting's tf and bound make a word, so that one shuffle serves those and the offsets.
+            let pairs = [_mm_unpacklo_epi8(tfs, bounds), _mm_unpackhi_epi8(tfs, bounds)];
+            let apart = _mm_setr_epi8(0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15);
+            for half in 0..2 {
+                let twice = _mm_add_epi8(packing(kept[half]), packing(kept[half]));
+                let words = _mm_unpacklo_epi8(twice, _mm_add_epi8(twice, _mm_set1_epi8(1)));
+                let offsets: [u16; 8] = transmute!(_mm_shuffle_epi8(offsets[half], words));
+                let [tfs, bounds]: [[u8; 8]; 2] =
+                    transmute!(_mm_shuffle_epi8(_mm_shuffle_epi8(pairs[half], words), apart));
+                out.offsets[count..][..8].copy_from_slice(&offsets);
+                out.tfs[count..][..8].copy_from_slice(&tfs);
+                out.bounds[count..][..8].copy_from_slice(&bounds);
+                count += kept[half].count_ones() as usize;
+            }
+        }
+        count
+    }
+
+    #[inline(always)]
+    fn pick(self, bytes: &[u8; 64], places: &[u8; 16]) -> [u8; 16] {
+        let [a, b, c, d]: [__m128i; 4] = transmute!(*bytes);
+        // SAFETY: the features are present.
+        transmute!(unsafe {
+            let places: __m128i = transmute!(*places);
+            let (is_odd, is_late) = (_mm_slli_epi16::<3>(places), _mm_slli_epi16::<2>(places));
+            let early = _mm_blendv_epi8(_mm_shuffle_epi8(a, places), _mm_shuffle_epi8(b, places), is_odd);
+            let late = _mm_blendv_epi8(_mm_shuffle_epi8(c, places), _mm_shuffle_epi8(d, places), is_odd);
+            _mm_blendv_epi8(early, late, is_late)
+        })
+    }
+
+    #[inline(always)]
     fn below(self, rows: &[u32; LANES], row: u32) -> usize {
         let [low, high]: [__m256i; 2] = transmute!(*rows);
         // SAFETY: the features are present.
@@ -110,18 +171,22 @@ impl Kernels for Avx2 {
     }
 
     #[inline(always)]
-    fn equal(self, offsets: &[u16; 2 * LANES], sought: u16) -> u32 {
-        let [low, high]: [__m256i; 2] = transmute!(*offsets);
-        // SAFETY: the features are present.
-        unsafe {
-            let sought = _mm256_set1_epi16(sought as i16);
-            let both = _mm256_packs_epi16(_mm256_cmpeq_epi16(low, sought), _mm256_cmpeq_epi16(high, sought));
-            _mm256_movemask_epi8(_mm256_permute4x64_epi64::<0b11_01_10_00>(both)) as u32
+    fn equal(self, offsets: &[u16; SOUGHT_AT_ONCE], sought: u16) -> u64 {
+        let (halves, mut bits): ([[__m256i; 2]; 2], _) = (transmute!(*offsets), [0; 2]);
+        for ([low, high], bits) in halves.into_iter().zip(&mut bits) {
+            // SAFETY: the features are present.
+            *bits = unsafe {
+                let sought = _mm256_set1_epi16(sought as i16);
+                let both =
+                    _mm256_packs_epi16(_mm256_cmpeq_epi16(low, sought), _mm256_cmpeq_epi16(high, sought));
+                _mm256_movemask_epi8(_mm256_permute4x64_epi64::<0b11_01_10_00>(both))
+            };
         }
+        transmute!(bits)
     }
 
     #[inline(always)]
-    fn add_peaks(self, rest: &mut [f32; STRETCH], peaks: &[u8; STRETCH], shares: &Shares, weight: f32) {
+    fn add_peaks(self, rest: &mut [f32; SLOTS], peaks: &[u8; SLOTS], shares: &Shares, weight: f32) {
         let [low, high]: [__m256; 2] = transmute!(*shares);
         for (rest, &peaks) in rest.as_chunks_mut::<8>().0.iter_mut().zip(peaks.as_chunks::<8>().0) {
             // SAFETY: the features are present.
@@ -148,7 +213,7 @@ impl Kernels for Avx2 {
     }
 
     #[inline(always)]
-    fn zeros(self, needs: &[u8; STRETCH]) -> u16 {
+    fn zeros(self, needs: &[u8; SLOTS]) -> u16 {
         // SAFETY: the features are present.
         unsafe { _mm_movemask_epi8(_mm_cmpeq_epi8(transmute!(*needs), _mm_setzero_si128())) as u16 }
     }

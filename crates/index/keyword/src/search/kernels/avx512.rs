@@ -5,12 +5,15 @@ use std::arch::x86_64::*;
 use zerocopy::transmute;
 
 use super::{
-    Kernels, LANES,
-    avx2::{Avx2, has_avx2},
+    In, Kernels, LANES, Out, SOUGHT_AT_ONCE,
+    avx2::{Avx2, QUAD_SHIFT, has_avx2},
 };
 use crate::{
-    postings::STRETCH,
-    search::window::{Shares, Table},
+    postings::{PEAKS_AT_ONCE, QUAD_ROWS},
+    search::{
+        route::SLOTS,
+        window::{Shares, Table},
+    },
 };
 
 pub fn has_avx512() -> bool {
@@ -94,6 +97,45 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
+    fn keep(
+        self,
+        (rows, tfs, bounds): In<'_>,
+        first: u32,
+        slots: &[u8; PEAKS_AT_ONCE],
+        out: Out<'_>,
+    ) -> usize {
+        // SAFETY: the features are present.
+        unsafe {
+            let rows =
+                _mm512_cvtusepi32_epi16(_mm512_sub_epi32(transmute!(*rows), _mm512_set1_epi32(first as i32)));
+            // The high byte of each word picks the first quad's slot, which is 0.
+            let quads = _mm512_zextsi256_si512(_mm256_srli_epi16::<QUAD_SHIFT>(rows));
+            let slots = _mm512_castsi512_si256(_mm512_permutexvar_epi8(quads, transmute!(*slots)));
+            let kept = _mm256_cmplt_epu16_mask(slots, _mm256_set1_epi16(SLOTS as i16));
+            let within = _mm256_and_si256(rows, _mm256_set1_epi16(QUAD_ROWS as i16 - 1));
+            let offsets = _mm256_or_si256(_mm256_slli_epi16::<QUAD_SHIFT>(slots), within);
+            let (tfs, bounds) = (transmute!(tfs), transmute!(bounds));
+            *out.offsets = transmute!(_mm256_mask_compress_epi16(offsets, kept, offsets));
+            *out.tfs = transmute!(_mm_mask_compress_epi8(tfs, kept, tfs));
+            *out.bounds = transmute!(_mm_mask_compress_epi8(bounds, kept, bounds));
+            kept.count_ones() as usize
+        }
+    }
+
+    #[inline(always)]
+    fn pick(self, bytes: &[u8; 64], places: &[u8; 16]) -> [u8; 16] {
+        // SAFETY: the features are present.
+        transmute!(unsafe {
+            let places = _mm512_zextsi128_si512(transmute!(*places));
+            _mm512_castsi512_si128(_mm512_maskz_permutexvar_epi8(
+                !_mm512_movepi8_mask(places),
+                places,
+                transmute!(*bytes),
+            ))
+        })
+    }
+
+    #[inline(always)]
     fn below(self, rows: &[u32; LANES], row: u32) -> usize {
         // SAFETY: the features are present.
         unsafe { _mm512_cmplt_epu32_mask(transmute!(*rows), _mm512_set1_epi32(row as i32)) }.count_ones()
@@ -101,13 +143,18 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn equal(self, offsets: &[u16; 2 * LANES], sought: u16) -> u32 {
+    fn equal(self, offsets: &[u16; SOUGHT_AT_ONCE], sought: u16) -> u64 {
+        let [low, high]: [__m512i; 2] = transmute!(*offsets);
         // SAFETY: the features are present.
-        unsafe { _mm512_cmpeq_epi16_mask(transmute!(*offsets), _mm512_set1_epi16(sought as i16)) }
+        unsafe {
+            let sought = _mm512_set1_epi16(sought as i16);
+            u64::from(_mm512_cmpeq_epi16_mask(low, sought))
+                | u64::from(_mm512_cmpeq_epi16_mask(high, sought)) << 32
+        }
     }
 
     #[inline(always)]
-    fn add_peaks(self, rest: &mut [f32; STRETCH], peaks: &[u8; STRETCH], shares: &Shares, weight: f32) {
+    fn add_peaks(self, rest: &mut [f32; SLOTS], peaks: &[u8; SLOTS], shares: &Shares, weight: f32) {
         // SAFETY: the features are present.
         *rest = transmute!(unsafe {
             let shares = _mm512_permutexvar_ps(_mm512_cvtepu8_epi32(transmute!(*peaks)), transmute!(*shares));
@@ -121,7 +168,7 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn zeros(self, needs: &[u8; STRETCH]) -> u16 {
+    fn zeros(self, needs: &[u8; SLOTS]) -> u16 {
         Avx2.zeros(needs)
     }
 

@@ -9,7 +9,7 @@ use crate::search::plan::Plan;
 const COARSE_COST: usize = 11;
 const FULL_COST: usize = 18;
 const PROBE_COST: usize = 7;
-const KEEP_COST: usize = 11;
+const KEEP_COST: usize = 18;
 /// A swept sketch's bounds are rounded up, and a probed one's are not. That adds to the finalists a share of about this cost.
 const ROUNDING_COST: usize = 15;
 /// With one fewer swept of `n` sketches, about `1 + GROWTH / n` times as many rows stay alive, up to the most.
