@@ -15,7 +15,7 @@ pub fn matching_rows(
     stop: Stop<'_>,
 ) -> Result<Vec<FixedBitSet>, Stopped> {
     let mut matches = if query.condition().is_some_and(Condition::needs_positions) {
-        Matches::new(sources, query, statistics, stop)?
+        Matches::new(sources, query, statistics, usize::MAX, stop)?
     } else {
         by_words_alone(sources, query, statistics, stop)?
     };

@@ -5,7 +5,7 @@ use super::{
     grow,
     kernels::{Kernels, SOUGHT_AT_ONCE},
     plan::Plan,
-    route::{Piece, SLOTS},
+    route::SLOTS,
     window::Window,
 };
 use crate::{

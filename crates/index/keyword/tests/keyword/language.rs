@@ -57,8 +57,9 @@ fn random_queries_agree_with_the_naive_matcher() {
             for part in &parts {
                 let (sources, statistics) =
                     ([Source { segment: &part.segment, filter: None }], whole.statistics(&query));
-                let bound =
-                    query.condition().map(|_| Matches::new(&sources, &query, &statistics, &mut || Ok(())));
+                let bound = query
+                    .condition()
+                    .map(|_| Matches::new(&sources, &query, &statistics, 100, &mut || Ok(())));
                 let mut bound = bound.transpose().unwrap();
                 let mut rows = part.rows(|_| true);
                 rows.shuffle(random);

@@ -168,7 +168,7 @@ impl<'a> Searcher<'a> {
         keep_best(&mut best.hits, limit);
         // Replicas may choose either way for a short root, by their segments, so both must give the same bits.
         if query.condition().is_none() && Matches::suits(&sources, query, statistics) {
-            Matches::new(&sources, query, statistics, &mut || Ok(()))
+            Matches::new(&sources, query, statistics, limit, &mut || Ok(()))
                 .unwrap()
                 .rank(None, &mut swept)
                 .unwrap();

@@ -34,6 +34,7 @@ pub(super) fn matches<'a>(
     reader: &'a Reader<'_>,
     stage: &'a KeywordStage,
     filters: Option<&'a SegmentFilters<'_>>,
+    depth: u32,
     stop: &dyn Fn() -> bool,
 ) -> Result<Option<Matches<'a>>, Stopped> {
     let (query, statistics) = (&stage.query, &stage.statistics);
@@ -41,7 +42,7 @@ pub(super) fn matches<'a>(
         return Ok(None);
     }
     let sources = sources(reader, filters, None);
-    let find = || Matches::new(&sources, query, statistics, &mut || check(stop));
+    let find = || Matches::new(&sources, query, statistics, depth as usize, &mut || check(stop));
     Matches::suits(&sources, query, statistics).then(find).transpose()
 }
 
