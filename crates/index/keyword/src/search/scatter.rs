@@ -1,5 +1,7 @@
 //! Adds up the sparse lists' bounds in one piece, posting by posting, and keeps the postings until the window ends.
 
+use std::array;
+
 use super::{
     cursor::{Cursor, Room},
     grow,
@@ -15,8 +17,8 @@ use crate::{
 
 /// The postings that are added between two tests for the end.
 const STEP: usize = 8;
-/// With fewer postings than this for each quad, going through them again is quicker than going through all the sums.
-const FEW_A_QUAD: usize = 8;
+/// With fewer postings than this for each quad, clearing their sums is quicker than clearing all.
+const FEW_TO_CLEAR: usize = 24;
 /// With more rows than this sought in a piece, one pass over its postings is quicker than a search for each.
 const MANY_SOUGHT: usize = 10;
 /// What one list may write for one piece.
@@ -95,11 +97,11 @@ impl Scatter {
         self.ends.last().map_or(0, |&end| end as usize)
     }
 
-    /// Adds up the window's current piece, and starts loading the lists from a later row on.
+    /// Takes the postings of the window's current piece, and starts loading the lists from a later row on.
     #[inline(always)]
-    pub fn add(&mut self, kernels: impl Kernels, plan: &Plan<'_>, window: &Window, later_row: u32) {
+    pub fn take(&mut self, kernels: impl Kernels, plan: &Plan<'_>, window: &Window, later_row: u32) {
         // A tf of 15 stands for all larger ones.
-        let classes = std::array::from_fn(|tf| if tf < 15 { CLASSES[tf] } else { LAST_CLASS });
+        let classes = array::from_fn(|tf| if tf < 15 { CLASSES[tf] } else { LAST_CLASS });
         let (piece, start, mut count) = (window.piece(), self.postings(), 0);
         let follows_gap = std::mem::replace(&mut self.next_row, piece.rows().end) != piece.rows().start;
         let slots = piece.has_gaps().then(|| piece.slots());
@@ -121,17 +123,38 @@ impl Scatter {
             cursor.expect(list, later_row);
         }
         self.start = start;
+    }
+
+    /// Those of the current piece.
+    #[inline(always)]
+    pub fn taken(&self) -> usize {
+        self.postings() - self.start
+    }
+
+    /// No row of the current piece gets more than this from so many lists.
+    #[inline(always)]
+    pub fn most(&self, lists: usize) -> u8 {
+        self.ends[self.ends.len() - 1 - lists..].array_windows().fold(0, |sum, &[start, end]| {
+            let own =
+                &self.bounds[start as usize - self.start..][..(end - start).next_multiple_of(32) as usize];
+            let most = own
+                .as_chunks::<32>()
+                .0
+                .iter()
+                .fold([0; 32], |most, own| array::from_fn(|lane| own[lane].max(most[lane])));
+            sum.saturating_add(most.into_iter().fold(0, u8::max))
+        })
+    }
+
+    /// Adds the current piece's bounds to the sums.
+    #[inline(always)]
+    pub fn add(&mut self) {
+        let count = self.taken();
         if count > 0 {
             self.bounds[count..][..STEP].fill(0);
             let padded = count.next_multiple_of(STEP);
-            add_each(&mut self.sums, &self.offsets[start..][..padded], &self.bounds[..padded]);
+            add_each(&mut self.sums, &self.offsets[self.start..][..padded], &self.bounds[..padded]);
         }
-    }
-
-    /// Whether the current piece's postings are few for so many quads.
-    #[inline(always)]
-    pub fn are_few(&self, quads: usize) -> bool {
-        self.postings() - self.start < FEW_A_QUAD * quads
     }
 
     /// Visits each posting's offset if its sum reaches what its slot needs. It clears the sums if `CLEARS`, and then
@@ -161,7 +184,7 @@ impl Scatter {
     /// Undoes [`Self::add`], at least in these slots.
     #[inline(always)]
     pub fn clear(&mut self, slots: u16) {
-        if self.are_few(slots.count_ones() as usize) {
+        if self.taken() < FEW_TO_CLEAR * slots.count_ones() as usize {
             self.offsets[self.start..self.postings()]
                 .iter()
                 .for_each(|&offset| self.sums.0[usize::from(offset)] = 0);
