@@ -44,7 +44,11 @@ LAYOUTS = [
 # With `--form`, every layout also has these properties of its page, and these styles.
 FORMS = {
     "plain": ("", ""),
-    "ruled": ("", '<text:linenumbering-configuration text:increment="1" text:restart-on-page="true"/>'),
+    "ruled": (
+        "",
+        '<text:linenumbering-configuration text:number-lines="true" text:increment="1" '
+        'text:restart-on-page="true" text:offset="0.25in" style:num-format="1"/>',
+    ),
     "columns": ('<style:columns fo:column-count="2" fo:column-gap="0.25in"/>', ""),
 }
 KINDS = ["phrase", "phrase at a mark", "/s hit", "/s miss", "/p hit", "/p miss"]
@@ -86,7 +90,8 @@ def typeset(paragraphs: list[str], notes: dict[str, str], layout: tuple[str, str
     return f"""<?xml version="1.0" encoding="UTF-8"?>
 <office:document {names} office:version="1.2" office:mimetype="application/vnd.oasis.opendocument.text">
 <office:styles><style:style style:name="P" style:family="paragraph">
-<style:paragraph-properties {properties}/>{HYPHENATED}</style:style>{styles}</office:styles>
+<style:paragraph-properties {properties} text:number-lines="true"/>
+{HYPHENATED}</style:style>{styles}</office:styles>
 <office:automatic-styles><style:page-layout style:name="L">
 <style:page-layout-properties fo:page-width="8.5in" fo:page-height="11in" fo:margin="1in">{page}
 </style:page-layout-properties>

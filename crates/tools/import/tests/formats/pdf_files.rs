@@ -183,6 +183,8 @@ fn columns_of_prose_are_read_in_turn_and_a_table_across() {
         format!("{}\n", prose[1]).repeat(6)
     );
     assert_eq!(text(header + &String::from_iter((0..6).map(|place| row(prose, place)))), expected.trim_end());
+    let double_spaced = String::from_iter((0..6).map(|place| row(prose, 2 * place)));
+    assert!(expected.trim_end().ends_with(&text(double_spaced)));
     let table = String::from_iter((0..6).map(|place| row(["the fee for filing a motion", "$350"], place)));
     assert_eq!(text(table), "the fee for filing a motion   $350\n".repeat(6).trim_end());
 }

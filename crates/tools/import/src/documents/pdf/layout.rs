@@ -163,8 +163,12 @@ fn find_columns(all: &[Line]) -> Option<(Range<usize>, f64)> {
 
 /// A header or a footer may have a part above each column. It stands well apart from them.
 fn without_running_lines(all: &[Line], Range { mut start, mut end }: Range<usize>) -> Range<usize> {
+    let step = |upper: usize| all[upper + 1].base - all[upper].base;
+    let mut steps = Vec::from_iter((start..end.saturating_sub(1)).map(step));
+    steps.sort_by(f64::total_cmp);
+    let usual_step = steps.get(steps.len() * 3 / 4).copied().unwrap_or_default();
     let is_apart =
-        |upper: usize| all[upper + 1].base - all[upper].base > 1.9 * all[upper].size.max(all[upper + 1].size);
+        |upper: usize| step(upper) > (1.9 * all[upper].size.max(all[upper + 1].size)).max(1.2 * usual_step);
     if let Some(last) = (start..end.saturating_sub(1).min(3)).rev().find(|&place| is_apart(place)) {
         start = last + 1;
     }
