@@ -10,7 +10,7 @@ use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
 };
-use tidemark_core::{TokenBits, round_to_bytes};
+use tidemark_core::{TokenBits, round_to_bytes, wide::wide};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{
@@ -147,10 +147,22 @@ impl ByteTokens {
             )));
         }
         let mut values = Vec::with_capacity(count);
-        for (row, scale) in bytes.chunks(count / rows).zip(self.scales.0) {
-            values.extend(row.iter().map(|byte| f32::from(byte.cast_signed()) * scale));
+        wide(
+            #[inline(always)]
+            || {
+                let outs = values.spare_capacity_mut().chunks_mut(count / rows);
+                for ((out, row), scale) in outs.zip(bytes.chunks(count / rows)).zip(&self.scales.0) {
+                    out.iter_mut()
+                        .zip(row)
+                        .for_each(|(out, byte)| _ = out.write(f32::from(byte.cast_signed()) * scale));
+                }
+            },
+        );
+        // SAFETY: the rows divide the bytes, each has a scale, and each byte has been written as a value.
+        unsafe { values.set_len(count) };
+        if !self.scales.0.iter().all(|scale| (scale * f32::from(i8::MIN)).is_finite()) {
+            Append(&mut values).check_finite(0)?;
         }
-        Append(&mut values).check_finite(0)?;
         Ok(Tokens::new(values, count / rows))
     }
 }

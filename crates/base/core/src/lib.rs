@@ -32,6 +32,7 @@ mod vector_mark;
 mod veil;
 mod view;
 mod waiver;
+pub mod wide;
 
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};

@@ -5,7 +5,7 @@ const MOST_ERROR: f32 = 0.018;
 
 /// Writes each value as a signed count of `scale`, which must leave them all within ±127.
 /// Returns whether that is close enough to the vector.
-#[inline]
+#[inline(always)]
 pub fn round_to_bytes(row: &[f32], scale: f32, out: &mut [u8]) -> bool {
     // Adding it rounds a small value to a whole number, which is then in the sum's lowest bits.
     const ROUNDER: f32 = 1.5 * (1 << 23) as f32;

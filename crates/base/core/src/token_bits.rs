@@ -9,7 +9,10 @@ mod rotation;
 use std::fmt;
 
 pub use rotation::Rotation;
+use rotation::{LANES, Lanes, keep_to_lanes, lanes};
 use serde::{Deserialize, Serialize};
+
+use crate::wide::wide;
 
 /// A stored vector is at most this many times as long as the one that was given, which keeps every score finite.
 const MOST_STRETCH: f32 = 1.25;
@@ -76,40 +79,70 @@ impl TokenBits {
         };
         let rotation = Rotation::new(dims);
         let width = rotation.width();
-        let peaks = Vec::from_iter(values.chunks(dims).map(peak));
-        // With a peak of 1, no square overflows or vanishes.
-        let mut rotated = vec![0.0; peaks.len() * width];
-        for ((row, &peak), out) in values.chunks(dims).zip(&peaks).zip(rotated.chunks_mut(width)) {
-            let divisor = if peak == 0.0 { 1.0 } else { peak };
-            out.iter_mut().zip(row).for_each(|(out, value)| *out = value / divisor);
-        }
-        rotation.apply(&mut rotated);
-
-        let mut rows = vec![0; rotated.len()];
-        let round = |((row, out), peak): ((&[f32], &mut [i8]), f32)| match peak {
-            0.0 => 0.0,
-            _ => (self.round_row(row, gap, out) * peak).max(0.0_f32.next_up()),
-        };
-        let scales = rotated.chunks(width).zip(rows.chunks_mut(width)).zip(peaks).map(round).collect();
-        Some(Levels { rows, scales })
+        let count = values.len() / dims;
+        let mut levels = Levels { rows: vec![0; count * width], scales: vec![0.0; count] };
+        let mut room = Vec::new();
+        let (mut group, mut spare) = rotation.two_groups(&mut room);
+        let outs = levels.rows.chunks_mut(LANES * width).zip(levels.scales.chunks_mut(LANES));
+        wide(
+            #[inline(always)]
+            || {
+                for (rows, (out, scales)) in values.chunks(LANES * dims).zip(outs) {
+                    rotation::load(rows, dims, group);
+                    let peaks = divide_by_peaks(group);
+                    rotation.apply_to_group(&mut group, &mut spare);
+                    let unit_scales = self.round_group(group, gap, out);
+                    for (lane, (row, scale)) in out.chunks_mut(width).zip(scales).enumerate() {
+                        match peaks[lane] {
+                            0.0 => row.fill(0),
+                            peak => *scale = (unit_scales[lane] * peak).max(0.0_f32.next_up()),
+                        }
+                    }
+                }
+            },
+        );
+        Some(levels)
     }
 
-    /// Writes a row's levels, and returns the scale at which their dot product with the row is the row's own. The scale
+    /// Writes each row's levels, and returns the scale at which their dot product with the row is the row's own. The scale
     /// that leaves the least distance is smaller, and would lower every good match's score.
-    fn round_row(self, row: &[f32], gap: f32, out: &mut [i8]) -> f32 {
+    #[inline(always)]
+    fn round_group(self, group: &mut [Lanes], gap: f32, out: &mut [i8]) -> Lanes {
         // Adding it rounds a small value to a whole number, which is then in the sum's lowest bits.
         const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
 
-        let square = sum(row, row, |value, _| value * value);
-        let gaps_in_one = (row.len() as f32 / square).sqrt() / gap;
+        let (width, fours) = (group.len(), group.as_chunks_mut::<4>().0);
+        let mut squares = Sums::default();
+        fours.iter().for_each(
+            #[inline(always)]
+            |values| squares.add(values, values),
+        );
+        let square = squares.total();
+        let gaps_in_one = lanes(|lane| (width as f32 / square[lane]).sqrt() / gap);
         let half = f32::from(1_u8 << (u8::from(self) - 1));
-        for (out, value) in out.iter_mut().zip(row) {
-            let below = (value * gaps_in_one - 0.5).clamp(-half, half - 1.0);
-            *out = 2 * (below + ROUNDER).to_bits() as i8 + 1;
+        let (mut products, mut level_squares) = (Sums::default(), Sums::default());
+        for values in &mut *fours {
+            let (mut levels, mut bytes) = ([[0.0; LANES]; 4], [0_u32; LANES]);
+            for place in 0..4 {
+                levels[place] = lanes(|lane| {
+                    let below = (values[place][lane] * gaps_in_one[lane] - 0.5).clamp(-half, half - 1.0);
+                    2.0 * (below + ROUNDER - ROUNDER) + 1.0
+                });
+                bytes = lanes(|lane| bytes[lane] >> 8 | (levels[place][lane] + ROUNDER).to_bits() << 24);
+            }
+            products.add(values, &levels);
+            level_squares.add(&levels, &levels);
+            values[0] = lanes(|lane| f32::from_bits(bytes[lane]));
         }
-        let product = sum(row, out, |value, level| value * f32::from(level));
-        let level_square = sum(row, out, |_, level| f32::from(level) * f32::from(level));
-        (square / product).min(MOST_STRETCH * (square / level_square).sqrt())
+        for (lane, row) in (0..LANES).zip(out.chunks_mut(width)) {
+            for (out, values) in row.as_chunks_mut::<4>().0.iter_mut().zip(&*fours) {
+                *out = values[0][lane].to_le_bytes().map(u8::cast_signed);
+            }
+        }
+        let (product, level_square) = (products.total(), level_squares.total());
+        lanes(|lane| {
+            (square[lane] / product[lane]).min(MOST_STRETCH * (square[lane] / level_square[lane]).sqrt())
+        })
     }
 
     /// The vectors that a cluster scores, and gives back, in place of these. At eight bits they are left as they are,
@@ -124,15 +157,41 @@ impl TokenBits {
     }
 }
 
-fn peak(row: &[f32]) -> f32 {
-    row.iter().map(|value| value.abs().to_bits()).max().map_or(0.0, f32::from_bits)
+/// Returns each row's largest size. With a peak of 1, no square overflows or vanishes.
+#[inline(always)]
+fn divide_by_peaks(group: &mut [Lanes]) -> Lanes {
+    let mut bits = [0_u32; LANES];
+    for values in &*group {
+        keep_to_lanes();
+        bits = lanes(|lane| bits[lane].max(values[lane].abs().to_bits()));
+    }
+    let divisors = lanes(|lane| if bits[lane] == 0 { 1.0 } else { f32::from_bits(bits[lane]) });
+    for values in group {
+        keep_to_lanes();
+        *values = lanes(|lane| values[lane] / divisors[lane]);
+    }
+    lanes(|lane| f32::from_bits(bits[lane]))
 }
 
-/// Adds a multiple of four terms in four fixed lanes, which gives the same bits with or without SIMD.
-fn sum<T: Copy>(row: &[f32], other: &[T], term: impl Fn(f32, T) -> f32) -> f32 {
-    let mut lanes = [0.0; 4];
-    for (values, others) in row.as_chunks::<4>().0.iter().zip(other.as_chunks::<4>().0) {
-        lanes = std::array::from_fn(|lane| lanes[lane] + term(values[lane], others[lane]));
+/// A row's products are added in four fixed parts. Stored scales depend on that order.
+#[derive(Default)]
+struct Sums([Lanes; 4]);
+
+impl Sums {
+    #[inline(always)]
+    fn add(&mut self, values: &[Lanes; 4], others: &[Lanes; 4]) {
+        keep_to_lanes();
+        let terms = values.as_flattened().iter().zip(others.as_flattened());
+        self.0
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(terms)
+            .for_each(|(sum, (value, other))| *sum += value * other);
     }
-    lanes.iter().sum()
+
+    #[inline(always)]
+    fn total(&self) -> Lanes {
+        let [a, b, c, d] = &self.0;
+        lanes(|lane| a[lane] + b[lane] + c[lane] + d[lane])
+    }
 }

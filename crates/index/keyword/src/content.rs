@@ -30,7 +30,7 @@ const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
 const SHORT_TEXT_BYTES: usize = 4 << 10;
 /// A text also goes without the dictionary if over one byte in this many is rare. Opinions have about one in a hundred.
 const RARE_ONE_IN: usize = 12;
-/// A longer text may repeat itself enough for zstd to beat the codes by far, so both are tried.
+/// A longer text may repeat itself enough for zstd to beat the codes by far.
 const SURELY_CODED_BYTES: usize = 2 << 10;
 
 thread_local! {
@@ -81,9 +81,13 @@ pub fn encode(text: &str, fields_json: &str) -> Bytes {
 
 /// Codes spare each replica splitting the text twice, so they may be a little larger than the frame.
 fn pack(text: &str) -> Vec<u8> {
+    // zstd leaves a little under half of a short English text, and about two fifths of a long one.
+    let is_surely_less = |codes: &[u8]| match text.len() {
+        ..=SURELY_CODED_BYTES => 2 * codes.len() <= text.len(),
+        _ => 5 * codes.len() <= 2 * text.len() && Coded::open(codes).is_some_and(|it| !it.repeats_itself()),
+    };
     match coded::pack(text) {
-        // zstd leaves a little under half of a short English text.
-        Some(codes) if text.len() <= SURELY_CODED_BYTES && 2 * codes.len() <= text.len() => codes,
+        Some(codes) if is_surely_less(&codes) => codes,
         codes => {
             let frame = compress(text);
             codes.filter(|codes| codes.len() <= frame.len() + frame.len() / 12).unwrap_or(frame)

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::limits::MAX_DIMS;
+use tidemark_core::{limits::MAX_DIMS, wide::wide};
 use zerocopy::little_endian::I16;
 
 use crate::entries;
@@ -29,7 +29,11 @@ pub fn check(values: &[f32], dims: usize) -> Result<(), InvalidVector> {
     }
     // Far quicker than measuring each row, and nearly always enough.
     let safe_value = (MAX_LENGTH / MAX_DIMS as f64) as f32;
-    if values.iter().fold(true, |safe, value| safe & (value.abs() <= safe_value)) {
+    if wide(
+        #[inline(always)]
+        || peak_bits(values),
+    ) <= safe_value.to_bits()
+    {
         return Ok(());
     }
     values.chunks(dims).map(length).try_for_each(|length| match length {
@@ -104,9 +108,19 @@ pub(crate) fn wide_scale(row: &[f32]) -> f32 {
 }
 
 /// The scale at which a row's largest value becomes `limit`.
+#[inline(always)]
 pub(crate) fn peak_scale(row: &[f32], limit: i16) -> f32 {
-    let peak = row.iter().map(|value| value.abs().to_bits()).max().map_or(0.0, f32::from_bits);
-    scale_above(f64::from(peak) / f64::from(limit))
+    scale_above(f64::from(f32::from_bits(peak_bits(row))) / f64::from(limit))
+}
+
+/// Those of the largest size. A NaN's are above any number's.
+#[inline(always)]
+fn peak_bits(values: &[f32]) -> u32 {
+    let mut peak = 0;
+    for value in values {
+        peak = value.abs().to_bits().max(peak);
+    }
+    peak
 }
 
 /// Rounds up, so that no value passes its limit even where floats are sparse, and never gives zero.

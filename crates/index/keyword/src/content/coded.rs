@@ -173,18 +173,15 @@ impl Coder<'_> {
     #[inline(always)]
     fn read(&mut self, mut words: Words<'_>) {
         loop {
-            words.read_ordinary(
+            words.read_ordinary_as_written(
                 #[inline(always)]
-                |head| {
-                    if !self.has_given_up {
-                        let (rest, length) = (&self.text[self.at..], length_of(head));
-                        let start = self.at + rest.iter().position(u8::is_ascii_alphanumeric).unwrap_or(0);
-                        self.add(
-                            start..self.text.len().min(start + length),
-                            0,
-                            &head.to_le_bytes()[..length],
-                            head,
-                        );
+                |head, spelling, span| {
+                    if self.has_given_up {
+                    } else if span.start < self.at {
+                        self.add(self.at..self.at, 0, &head.to_le_bytes()[..span.len()], head);
+                    } else {
+                        self.pass(&span, 0);
+                        self.add_plain(spelling);
                     }
                 },
             );
@@ -326,6 +323,27 @@ impl<'a> Coded<'a> {
                 at += 1 + is_wide;
             }
         }
+    }
+
+    /// Whether one word in eight or more continues a run of eight words that has come before.
+    pub(super) fn repeats_itself(&self) -> bool {
+        const SLOT_BITS: u32 = 12;
+        let (mut codes, mut seen) = (Vec::new(), [0_u16; 1 << SLOT_BITS]);
+        self.read_codes(&mut codes);
+        // Of a long text, only the runs with some hashes are looked at, so that the slots suffice.
+        let unsampled_bits = (codes.len() >> SLOT_BITS).checked_ilog2().map_or(0, |bits| bits + 1);
+        let (mut run, mut sampled, mut repeated) = (0_u64, 0, 0);
+        for &code in &codes {
+            run = (run << 8).wrapping_add(u64::from(code).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            let hash = (run ^ run >> 29).wrapping_mul(0xd6e8_feb8_6659_fd93);
+            if hash.leading_zeros() >= unsampled_bits {
+                let (slot, tag) = (&mut seen[(hash >> 32) as usize % (1 << SLOT_BITS)], (hash >> 16) as u16);
+                sampled += 1;
+                repeated += usize::from(std::mem::replace(slot, tag) == tag);
+            }
+        }
+        // A text of a few runs, over and over, may have none of those hashes.
+        8 * repeated >= sampled || sampled < codes.len() >> (unsampled_bits + 1)
     }
 
     pub fn literals(&self) -> Literals<'a> {

@@ -81,7 +81,16 @@ impl<'a> Words<'a> {
     /// Visits the [heads](Word::head) of the next words, for as long as they are ordinary ones, which have no
     /// marks. It may stop sooner, so call it before each [`Self::next_word`] or [`Self::next_with_marks`].
     #[inline(always)]
-    pub fn read_ordinary(&mut self, visit: impl FnMut(u128)) {
+    pub fn read_ordinary(&mut self, mut visit: impl FnMut(u128)) {
+        self.read_ordinary_as_written(
+            #[inline(always)]
+            |head, _, _| visit(head),
+        );
+    }
+
+    /// The same, and each head comes with the word as it is written, and with its place in the text.
+    #[inline(always)]
+    pub fn read_ordinary_as_written(&mut self, visit: impl FnMut(u128, u128, std::ops::Range<usize>)) {
         if !self.1.is_on()
             && let Some(run) = self.0.ordinary_run()
         {

@@ -3,6 +3,8 @@
 //! An ordinary word is short and ASCII, and begins with a letter. The signs beside it are such that no rule can join,
 //! split or mark it: most often, a space on each side.
 
+use std::ops::Range;
+
 use super::{Words, lines::plain_wrap};
 
 const WINDOW: usize = 64;
@@ -114,8 +116,9 @@ impl Run<'_> {
         (start < self.wraps_end).then_some(start)
     }
 
+    /// Visits each word's head, its bytes as a head has them, and where they lie.
     #[inline(always)]
-    pub fn read(self, mut visit: impl FnMut(u128)) {
+    pub fn read(self, mut visit: impl FnMut(u128, u128, Range<usize>)) {
         while let Some(base) = self.next_start() {
             let mut padded;
             let rest = &self.text[base..];
@@ -156,7 +159,8 @@ impl Run<'_> {
                 }
                 let written = u128::from_le_bytes(*bytes[start..].first_chunk().expect("it was loaded"));
                 // Digits have the bit of lower case already.
-                visit((written | (0x20 * (u128::MAX / 255))) & HEAD_MASKS[end - start]);
+                let (lower, mask) = (written | (0x20 * (u128::MAX / 255)), HEAD_MASKS[end - start]);
+                visit(lower & mask, written & mask, base + start..base + end);
                 last = (base + start, base + end);
                 starts &= starts - 1;
                 ends &= ends - 1;

@@ -5,7 +5,7 @@
 //! document says which form it has, so one segment may have them all.
 
 use bytes::Bytes;
-use tidemark_core::{Levels, TokenBits, limits::MAX_DIMS, round_to_bytes};
+use tidemark_core::{Levels, TokenBits, limits::MAX_DIMS, round_to_bytes, wide::wide};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned,
     little_endian::{I16, U16},
@@ -119,17 +119,37 @@ pub fn encode_tokens(values: &[f32], dims: usize) -> Result<Bytes, InvalidVector
 }
 
 fn in_bytes(values: &[f32], dims: usize) -> Bytes {
-    let encode = |form: Form, scale: fn(&[f32]) -> f32, write: fn(&[f32], f32, &mut [u8]) -> bool| {
-        let scales = Vec::from_iter(values.chunks(dims).map(scale));
-        let mut content = head(dims, form, &scales);
-        let start = content.len();
-        content.resize(start + scales.len() * form.row_bytes(dims), 0);
-        let mut rows = values.chunks(dims).zip(scales).zip(content[start..].chunks_mut(form.row_bytes(dims)));
-        rows.all(|((row, scale), out)| write(row, scale, out)).then(|| content.into())
-    };
-    encode(Form::OneByte, |row| peak_scale(row, i8::MAX.into()), round_to_bytes)
-        .or_else(|| encode(Form::TwoBytes, wide_scale, write_wide))
+    let narrow = wide(
+        #[inline(always)]
+        || in_form(Form::OneByte, values, dims, |row| peak_scale(row, i8::MAX.into()), round_to_bytes),
+    );
+    narrow
+        .or_else(|| in_form(Form::TwoBytes, values, dims, wide_scale, write_wide))
         .expect("two bytes always suffice")
+}
+
+/// Nothing, if `write` finds the form too coarse for a row.
+#[inline(always)]
+fn in_form(
+    form: Form,
+    values: &[f32],
+    dims: usize,
+    scale: impl Fn(&[f32]) -> f32,
+    write: impl Fn(&[f32], f32, &mut [u8]) -> bool,
+) -> Option<Bytes> {
+    let mut scales = Vec::with_capacity(values.len() / dims);
+    for row in values.chunks(dims) {
+        scales.push(scale(row));
+    }
+    let mut content = head(dims, form, &scales);
+    let start = content.len();
+    content.resize(start + scales.len() * form.row_bytes(dims), 0);
+    for ((row, scale), out) in
+        values.chunks(dims).zip(scales).zip(content[start..].chunks_mut(form.row_bytes(dims)))
+    {
+        write(row, scale, out).then_some(())?;
+    }
+    Some(content.into())
 }
 
 fn write_wide(row: &[f32], scale: f32, out: &mut [u8]) -> bool {
