@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use tidemark_core::Formats;
+use tidemark_env::disk::HUGE_PAGE_BYTES;
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
     little_endian::{U32, U64},
@@ -209,9 +210,14 @@ impl Sections {
         expected_bytes: usize,
         write: impl FnOnce(SectionWriter<'_>) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let mut bytes = Vec::with_capacity(expected_bytes);
+        // The allocator has pages at hand for a buffer of whole huge pages.
+        let unit = if expected_bytes < HUGE_PAGE_BYTES { 1 } else { HUGE_PAGE_BYTES };
+        let mut bytes = Vec::with_capacity(expected_bytes.next_multiple_of(unit));
         write(SectionWriter { checksum: None, ..SectionWriter::new(&mut bytes) })?;
-        Self::read_table(Bytes::from(bytes.into_boxed_slice()).into()).map_err(io::Error::other)
+        if bytes.capacity() - bytes.len() > (bytes.len() / 8).max(unit) {
+            bytes.shrink_to_fit();
+        }
+        Self::read_table(Bytes::from(bytes).into()).map_err(io::Error::other)
     }
 
     pub fn of_file(file: Arc<GuardedFile>) -> Result<Self, Damaged> {

@@ -6,10 +6,10 @@
 //! the disk, and holds only zeros. It is dropped piece by piece, just before as much is written elsewhere. See
 //! journal/cost-of-a-write.md.
 //!
-//! Holes must never push out a mapped file. So the kernel is told to evict them first, and they shrink with the room.
+//! Holes must never push out a mapped file. So the kernel is told to evict them first, and they shrink with the room. Some
+//! machines also evict idle pages although there is room, so the newest are used first, and each only if it is still there.
 
 use std::{
-    collections::VecDeque,
     fs::{self, File},
     io,
     ops::Range,
@@ -29,11 +29,35 @@ const MOST_BYTES: u64 = 4 << 30;
 /// Linux shows a small number here once a device takes reports of free pages, and -1 otherwise.
 const REPORTING_ORDER: &str = "/sys/module/page_reporting/parameters/page_reporting_order";
 
+/// A nameless file. Its mapping is never read, and only shows what is cached.
+struct Hole(File, memmap2::Mmap);
+
+struct Page {
+    hole: Arc<Hole>,
+    offset: u64,
+}
+
+impl Page {
+    fn is_cached(&self) -> bool {
+        !cached_parts(&self.hole.1[self.offset as usize..][..1]).is_empty()
+    }
+
+    fn free(self) {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(
+            &self.hole.0,
+            self.offset,
+            PAGE_BYTES.try_into().ok(),
+            rustix::fs::Advice::DontNeed,
+        );
+    }
+}
+
 pub struct SparePages {
     /// Where holes are made. Nothing, on a machine that has no need of them.
     folder: Option<PathBuf>,
-    /// The nameless files, each with its part that is still cached.
-    holes: Mutex<VecDeque<(Arc<File>, Range<u64>)>>,
+    /// The newest last.
+    pages: Mutex<Vec<Page>>,
     /// [`cache_room::unneeded_bytes`], unless a test says otherwise.
     room_bytes: fn() -> u64,
 }
@@ -43,11 +67,11 @@ impl SparePages {
         let is_useful =
             fs::read_to_string(REPORTING_ORDER).is_ok_and(|order| order.trim().parse::<u8>().is_ok());
         let folder = is_useful.then(|| folder.into());
-        Self { folder, holes: Mutex::default(), room_bytes: cache_room::unneeded_bytes }
+        Self { folder, pages: Mutex::default(), room_bytes: cache_room::unneeded_bytes }
     }
 
     fn bytes(&self) -> u64 {
-        self.holes.lock().iter().map(|(_, cached)| cached.end - cached.start).sum()
+        self.pages.lock().len() as u64 * PAGE_BYTES
     }
 
     /// Ends a mapping, and keeps its pages if its file has been removed.
@@ -60,12 +84,24 @@ impl SparePages {
         excused(|| drop((mapping, file)));
         let Some(folder) = folder else { return };
         let most_bytes = MOST_BYTES.min((self.room_bytes)());
+        if self.bytes() + freed > most_bytes {
+            self.pages.lock().retain(Page::is_cached);
+        }
         let bytes = freed.min(most_bytes.saturating_sub(self.bytes())) / PAGE_BYTES * PAGE_BYTES;
         if bytes > 0
             && let Ok(hole) = cached_hole(folder, bytes)
         {
-            self.holes.lock().push_back((Arc::new(hole), 0..bytes));
+            self.add(hole);
         }
+    }
+
+    fn add(&self, hole: File) {
+        // SAFETY: its bytes are never read.
+        let Ok(mapping) = (unsafe { memmap2::Mmap::map(&hole) }) else { return };
+        let (bytes, hole) = (mapping.len() as u64, Arc::new(Hole(hole, mapping)));
+        self.pages.lock().extend(
+            (0..bytes).step_by(PAGE_BYTES as usize).map(|offset| Page { hole: hole.clone(), offset }),
+        );
     }
 
     /// Frees the pages that a write of this size is about to take, and more if the room has shrunk.
@@ -74,18 +110,15 @@ impl SparePages {
         if pages == 0 || self.bytes() == 0 {
             return;
         }
-        let excess_bytes = self.bytes().saturating_sub((self.room_bytes)());
-        for _ in 0..pages.max(excess_bytes / PAGE_BYTES) {
-            let mut holes = self.holes.lock();
-            let Some((hole, cached)) = holes.front_mut() else { return };
-            let (hole, offset) = (hole.clone(), cached.start);
-            cached.start += PAGE_BYTES;
-            holes.pop_front_if(|(_, cached)| cached.is_empty());
-            drop(holes);
-            #[cfg(target_os = "linux")]
-            let _ =
-                rustix::fs::fadvise(&*hole, offset, PAGE_BYTES.try_into().ok(), rustix::fs::Advice::DontNeed);
-        }
+        let newest = std::iter::from_fn(|| self.pages.lock().pop());
+        newest.filter(Page::is_cached).take(pages as usize).for_each(Page::free);
+        let most_pages = ((self.room_bytes)() / PAGE_BYTES) as usize;
+        let oldest = {
+            let mut all = self.pages.lock();
+            let excess = all.len().saturating_sub(most_pages);
+            Vec::from_iter(all.drain(..excess))
+        };
+        oldest.into_iter().for_each(Page::free);
     }
 }
 
@@ -108,10 +141,12 @@ fn cached_hole(_: &Path, _: u64) -> io::Result<File> {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::io::Write;
+
     use super::*;
 
     fn spares_in(folder: &Path, room_bytes: fn() -> u64) -> SparePages {
-        SparePages { folder: Some(folder.into()), holes: Mutex::default(), room_bytes }
+        SparePages { folder: Some(folder.into()), pages: Mutex::default(), room_bytes }
     }
 
     #[test]
@@ -127,16 +162,29 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let spares = spares_in(folder.path(), || PAGE_BYTES);
         let mut removed = tempfile::tempfile_in(folder.path()).unwrap();
-        io::Write::write_all(&mut removed, &vec![7; 2 * PAGE_BYTES as usize]).unwrap();
+        removed.write_all(&vec![7; 2 * PAGE_BYTES as usize]).unwrap();
         // SAFETY: nothing writes to the file while it is mapped.
         let mapping = unsafe { memmap2::Mmap::map(&removed) }.unwrap();
         spares.keep(removed, mapping);
         assert!(spares.bytes() <= PAGE_BYTES);
 
         let hole = tempfile::tempfile_in(folder.path()).unwrap();
-        spares.holes.lock().push_back((Arc::new(hole), 0..5 * PAGE_BYTES));
+        (&hole).write_all(&vec![0; 5 * PAGE_BYTES as usize]).unwrap();
+        spares.add(hole);
         spares.make_room(PAGE_BYTES as usize);
         assert_eq!(spares.bytes(), PAGE_BYTES);
+    }
+
+    #[test]
+    fn a_write_passes_over_the_pages_that_are_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let spares = spares_in(folder.path(), || u64::MAX);
+        let [cached, gone] = [(); 2].map(|()| tempfile::tempfile_in(folder.path()).unwrap());
+        (&cached).write_all(&vec![0; 3 * PAGE_BYTES as usize]).unwrap();
+        gone.set_len(4 * PAGE_BYTES).unwrap();
+        [cached, gone].into_iter().for_each(|hole| spares.add(hole));
+        spares.make_room(PAGE_BYTES as usize);
+        assert_eq!(spares.bytes(), 2 * PAGE_BYTES);
     }
 
     #[test]
@@ -160,11 +208,11 @@ mod tests {
         }
 
         let reader = retire(true);
-        assert_eq!(spares.holes.lock()[0].0.metadata().unwrap().blocks(), 0);
+        assert_eq!(spares.pages.lock()[0].hole.0.metadata().unwrap().blocks(), 0);
         spares.make_room(PAGE_BYTES as usize);
         assert_eq!(spares.bytes(), PAGE_BYTES);
         spares.make_room(PAGE_BYTES as usize);
-        assert!(spares.holes.lock().is_empty());
+        assert!(spares.pages.lock().is_empty());
         assert!(reader[..] == contents);
     }
 }

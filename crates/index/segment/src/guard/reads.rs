@@ -1,7 +1,7 @@
 //! What the job on each thread has read.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -21,6 +21,7 @@ use super::{
 /// memory: read again, it might come back right.
 const NOTES_BETWEEN_CHECKS: usize = 1 << 14;
 const WINDOWS_BETWEEN_CHECKS: usize = 8;
+const ENTERED_SLOTS: usize = 64;
 const BLOCKS_A_PAGE: usize = PAGE_BYTES / BLOCK_BYTES;
 
 struct Reads {
@@ -50,15 +51,37 @@ struct FileReads {
 
 thread_local! {
     static READS: RefCell<Reads> = const { RefCell::new(Reads::NONE) };
+    /// The addresses of some windows that a job which reads in order is in. Most of its reads go no further than this.
+    static ENTERED: [Cell<usize>; ENTERED_SLOTS] = const { [const { Cell::new(0) }; ENTERED_SLOTS] };
+}
+
+/// A job may leave a window whenever it enters another, and no other job is in its windows.
+fn forget_entered() {
+    ENTERED.with(|slots| slots.iter().for_each(|slot| slot.set(0)));
 }
 
 impl GuardedFile {
     /// Notes that this thread's job reads `part`, which lies in the file.
     #[inline(never)]
     pub(crate) fn note(self: &Arc<Self>, part: &[u8]) {
-        if !part.is_empty() && !self.needs_no_note(part) {
-            READS.with_borrow_mut(|reads| reads.note(self, part));
+        let (slot, window) = self.window_at(part.as_ptr().addr());
+        let is_entered = ENTERED.with(|slots| slots[slot].get()) == window
+            && part.as_ptr_range().end.addr() <= window + WINDOW_BYTES;
+        if !is_entered && !part.is_empty() && !self.needs_no_note(part) {
+            self.note_in_full(part);
         }
+    }
+
+    #[inline(never)]
+    fn note_in_full(self: &Arc<Self>, part: &[u8]) {
+        READS.with_borrow_mut(|reads| reads.note(self, part));
+    }
+
+    /// The slot in [`ENTERED`] and the address of the window that has a byte of the file.
+    #[inline(always)]
+    fn window_at(&self, address: usize) -> (usize, usize) {
+        let window = address.wrapping_sub(address.wrapping_sub(self.bytes().as_ptr().addr()) % WINDOW_BYTES);
+        (window / WINDOW_BYTES % ENTERED_SLOTS, window)
     }
 }
 
@@ -87,6 +110,8 @@ impl Reads {
                     self.note_window(place, window);
                 }
             }
+            let (slot, window) = file.window_at(part.as_ptr_range().end.addr() - 1);
+            ENTERED.with(|slots| slots[slot].set(window));
             return;
         }
         if part.len() > PAGE_BYTES {
@@ -113,6 +138,7 @@ impl Reads {
     /// A job that reads in order notes whole windows, so most of its reads need no note.
     #[cold]
     fn note_window(&mut self, place: usize, window: usize) {
+        forget_entered();
         if self.notes.len() == WINDOWS_BETWEEN_CHECKS {
             self.verify(false);
             self.notes.clear();
@@ -245,10 +271,18 @@ fn apart<T>(own: Reads, job: impl FnOnce() -> T) -> T {
     struct SetAside(Reads);
     impl Drop for SetAside {
         fn drop(&mut self) {
-            READS.with_borrow_mut(|reads| std::mem::swap(reads, &mut self.0));
+            READS.with_borrow_mut(|reads| {
+                if reads.is_in_order {
+                    forget_entered();
+                }
+                std::mem::swap(reads, &mut self.0);
+            });
         }
     }
-    let _outer = SetAside(READS.replace(own));
+    let outer = SetAside(READS.replace(own));
+    if outer.0.is_in_order {
+        forget_entered();
+    }
     trust::distrusting(|| checked(job))
 }
 

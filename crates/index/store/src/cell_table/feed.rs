@@ -290,7 +290,7 @@ impl Feed {
                     *own = Stamped::new(Commit::ZERO, own.tags());
                 }
                 self.deaths.push_back((segment.died(row), segment.ordinal(row), segment.born(row)));
-                self.writer.note_death(&segment.format, row);
+                self.writer.note_death(&segment.format, row, segment.ordinal(row).0);
             }
         }
     }

@@ -94,6 +94,10 @@ impl Tabler {
         self.published.load_full()
     }
 
+    pub fn has_table(&self) -> bool {
+        self.published.load().is_some()
+    }
+
     pub fn count_served(&self) {
         self.served.fetch_add(1, Relaxed);
     }

@@ -60,7 +60,13 @@ impl Store {
         space.free_bytes += self.doubled_bytes();
         // Where memory is short, merges keep out of the cache.
         let cache_bytes = if self.guard.is_memory_short() { u64::MAX } else { self.disk.cache_room() };
-        Ok(Headroom { store_bytes: self.bytes(), sealing_bytes: self.room_to_seal(), space, cache_bytes })
+        Ok(Headroom {
+            store_bytes: self.bytes(),
+            sealing_bytes: self.room_to_seal(),
+            space,
+            cache_bytes,
+            has_table: self.tabler.has_table(),
+        })
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Headroom {
     pub space: Space,
     /// How much of the files can be cached.
     pub cache_bytes: u64,
+    /// Whether dense searches read a table of cells, and only look rows up.
+    pub has_table: bool,
 }
 
 impl Headroom {
@@ -41,8 +43,8 @@ impl Headroom {
         self.cap_bytes(config).min(config.token_file_cap_bytes.max(self.store_bytes / 80))
     }
 
-    /// How much garbage an index may keep while the disk is not tight. Token rows are only looked up, so theirs costs
-    /// only room. Twice as much takes a third off their merging, and adds a thirtieth to the store.
+    /// How much garbage an index may keep while the disk is not tight. Where rows are only looked up, it costs
+    /// only room. Twice as much takes a third off their merging, and adds a twentieth to the store.
     ///
     /// The limit comes back down as what is spare falls from a quarter of the store to a sixth. A sudden drop would leave
     /// the merges far behind.
@@ -50,7 +52,8 @@ impl Headroom {
         let (store_bytes, least) = (self.store_bytes, config.max_garbage_percent);
         let spare_bytes = self.spare_bytes().min(self.space.free_bytes.saturating_sub(self.sealing_bytes));
         let ample_bytes = spare_bytes.saturating_sub(store_bytes / 6).min(store_bytes / 12);
-        least + if index == Index::Token { least * ample_bytes / (store_bytes / 12).max(1) } else { 0 }
+        let is_looked_up = index == Index::Token || index == Index::Dense && self.has_table;
+        least + if is_looked_up { least * ample_bytes / (store_bytes / 12).max(1) } else { 0 }
     }
 
     /// The limit is halved shortly before a shard would refuse puts, which it does with an eighth of its store or a
@@ -77,7 +80,13 @@ mod tests {
     /// Beside 20 GB of files.
     fn headroom(free_mb: u64, cache_mb: u64) -> Headroom {
         let space = Space { total_bytes: 252_000 * MB, free_bytes: free_mb * MB };
-        Headroom { store_bytes: 20_000 * MB, sealing_bytes: 0, space, cache_bytes: cache_mb * MB }
+        Headroom {
+            store_bytes: 20_000 * MB,
+            sealing_bytes: 0,
+            space,
+            cache_bytes: cache_mb * MB,
+            has_table: false,
+        }
     }
 
     #[test]
@@ -112,6 +121,8 @@ mod tests {
             Index::ALL.map(|index| headroom(free_mb, cache_mb).max_garbage_percent(index, &config()))
         };
         assert_eq!(percents(50_000, 26_000), [10, 10, 20]);
+        let with_table = Headroom { has_table: true, ..headroom(50_000, 26_000) };
+        assert_eq!(Index::ALL.map(|index| with_table.max_garbage_percent(index, &config())), [10, 20, 20]);
         assert_eq!(percents(50_000, 24_200), [10, 10, 15]);
         assert_eq!([percents(50_000, 23_000), percents(3400, 60_000)], [[10; 3]; 2]);
     }

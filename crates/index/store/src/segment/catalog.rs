@@ -46,7 +46,7 @@ pub(super) fn write_each<T>(
 pub struct Catalog {
     pub span: Span,
     pub identities: Identities,
-    versions: VersionSections,
+    pub(super) versions: VersionSections,
     pub written: WrittenSections,
     pub tombstones: TombstoneSection,
     /// Only earlier releases made any.
@@ -57,14 +57,9 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// `versions` gives the rows in the format's order. The segment also needs [`Identities`] and a [`TombstoneSection`].
-    pub fn write<'a>(
-        span: Span,
-        versions: impl Iterator<Item = &'a Version>,
-        out: &mut SectionWriter<'_>,
-    ) -> io::Result<()> {
-        out.section("s.span", [PackedCommit::from(span.first), span.last.into()].as_bytes())?;
-        VersionSections::write(versions, out)
+    /// The segment also needs [`Identities`], [`VersionSections`] and a [`TombstoneSection`].
+    pub fn write_span(span: Span, out: &mut SectionWriter<'_>) -> io::Result<()> {
+        out.section("s.span", [PackedCommit::from(span.first), span.last.into()].as_bytes())
     }
 
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {

@@ -13,18 +13,19 @@ pub fn pack(values: &[u64], out: &mut Vec<u8>) {
     let width = u64::BITS - values.iter().fold(0, |all, value| all | (value - least)).leading_zeros();
     out.push(width as u8);
     out.extend(least.to_le_bytes());
-    let mut pending = 0_u128;
-    let mut pending_bits = 0;
-    for value in values {
-        pending |= u128::from(value - least) << pending_bits;
-        pending_bits += width;
-        if pending_bits >= u64::BITS {
-            out.extend((pending as u64).to_le_bytes());
-            pending >>= u64::BITS;
-            pending_bits -= u64::BITS;
-        }
+    let (start, bytes) = (out.len(), (values.len() * width as usize).div_ceil(8));
+    out.resize(start + bytes + size_of::<u64>(), 0);
+    // Whether a value fills its word can't be foreseen, so the word is stored after each.
+    let (words, mut word, mut bit) = (out[start..].as_chunks_mut().0, 0_u64, 0);
+    for value in values.iter().filter(|_| width > 0) {
+        let wide = u128::from(value - least) << (bit % 64);
+        words[bit / 64] = (word | wide as u64).to_le_bytes();
+        let is_full = bit % 64 + width as usize >= 64;
+        word = std::hint::select_unpredictable(is_full, (wide >> 64) as u64, word | wide as u64);
+        bit += width as usize;
     }
-    out.extend(&pending.to_le_bytes()[..pending_bits.div_ceil(8) as usize]);
+    words[bit / 64] = word.to_le_bytes();
+    out.truncate(start + bytes);
 }
 
 /// Takes a column of `values.len()` off the front of `bytes`. Gives nothing if it is malformed.
@@ -39,8 +40,11 @@ pub fn unpack(bytes: &mut &[u8], values: &mut [u64]) -> Option<()> {
     let mask = ((1_u128 << width) - 1) as u64;
     for (place, value) in values.iter_mut().enumerate() {
         let start = place * width;
-        let excess = (window(&rest[start / 8..]) >> (start % 8)) as u64 & mask;
-        *value = u64::from_le_bytes(*least).wrapping_add(excess);
+        let bits = match rest[start / 8..].first_chunk() {
+            Some(&word) if width <= 56 => u64::from_le_bytes(word) >> (start % 8),
+            _ => (window(&rest[start / 8..]) >> (start % 8)) as u64,
+        };
+        *value = u64::from_le_bytes(*least).wrapping_add(bits & mask);
     }
     Some(())
 }

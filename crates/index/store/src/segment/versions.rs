@@ -3,10 +3,13 @@
 //! Rows are taken a block at a time. A block has [`columns`] of their revisions, births, times and stamps, and one that
 //! says which rows continue a run. Two more have the first revision and time of just those rows.
 
-use std::io::{self, Write};
+use std::{
+    hint::select_unpredictable,
+    io::{self, Write},
+};
 
 use tidemark_core::PutStamp;
-use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, prefetch_all};
+use tidemark_segment::{Damaged, Origin, Paged, SectionWriter, Sections, prefetch};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U64};
 
 use super::columns;
@@ -31,48 +34,177 @@ pub struct VersionSections {
     between: Option<Paged>,
 }
 
+/// A version as these sections have it.
+#[derive(Clone, Copy)]
+struct StoredVersion<'a> {
+    /// As [`FixedVersion::to_numbers`].
+    numbers: [u64; 5],
+    stamp: u64,
+    between: &'a [u8],
+}
+
+impl<'a> From<&'a Version> for StoredVersion<'a> {
+    fn from(version: &'a Version) -> Self {
+        Self { numbers: version.fixed.to_numbers(), stamp: version.stamp.0, between: &version.between }
+    }
+}
+
+/// Takes the versions of a segment's rows, in order.
+struct VersionWriter<'a, 'b> {
+    rows: u32,
+    block: [Vec<u64>; 7],
+    packed: Vec<u8>,
+    between: Vec<u8>,
+    out: &'a mut SectionWriter<'b>,
+}
+
+impl<'a, 'b> VersionWriter<'a, 'b> {
+    fn new(out: &'a mut SectionWriter<'b>) -> io::Result<Self> {
+        out.begin(BLOCKS)?;
+        let block = std::array::from_fn(|_| Vec::with_capacity(BLOCK_ROWS));
+        Ok(Self { rows: 0, block, packed: Vec::new(), between: Vec::new(), out })
+    }
+
+    #[inline]
+    fn add(&mut self, StoredVersion { numbers, stamp, between }: StoredVersion<'_>) -> io::Result<()> {
+        let [revisions, births, times, stamps, continues, first_revisions, first_times] = &mut self.block;
+        let [revision, born, time, first_revision, first_time] = numbers;
+        let continues_a_run = (first_revision, first_time) != (revision, time);
+        revisions.push(revision);
+        births.push(born);
+        times.push(time);
+        stamps.push(stamp);
+        continues.push(continues_a_run.into());
+        // It can't be foreseen, so no branch depends on it.
+        for (column, value) in [(first_revisions, first_revision), (first_times, first_time)] {
+            column.push(value);
+            column.truncate(column.len() - usize::from(!continues_a_run));
+        }
+        if !between.is_empty() {
+            // A length and then the bytes, as postcard would write them one by one.
+            self.between =
+                postcard::to_extend(&(self.rows, between.len()), std::mem::take(&mut self.between))
+                    .expect("writing to memory cannot fail");
+            self.between.extend_from_slice(between);
+        }
+        self.rows += 1;
+        if revisions.len() == BLOCK_ROWS { self.end_block() } else { Ok(()) }
+    }
+
+    fn end_block(&mut self) -> io::Result<()> {
+        self.packed.clear();
+        for column in &mut self.block {
+            columns::pack(column, &mut self.packed);
+            column.clear();
+        }
+        self.out.write_all(&self.packed)
+    }
+
+    fn finish(mut self) -> io::Result<()> {
+        self.end_block()?;
+        self.out.section(BETWEEN, &self.between)
+    }
+}
+
+/// Unpacks a segment's versions as far as they are asked for.
+struct VersionReader<'a> {
+    /// What is yet to be unpacked of both sections, and how many rows that is.
+    blocks: &'a [u8],
+    between: &'a [u8],
+    rows_left: usize,
+    /// Those of the rows from `first` on. If rows are asked for in order, that is one block.
+    unpacked: Vec<StoredVersion<'a>>,
+    first: usize,
+    is_in_order: bool,
+}
+
+impl<'a> VersionReader<'a> {
+    #[inline]
+    fn get(&mut self, row: usize) -> Result<StoredVersion<'a>, Damaged> {
+        while row >= self.first + self.unpacked.len() {
+            self.unpack_block().ok_or(Damaged::Malformed(BLOCKS))?;
+        }
+        Ok(self.unpacked[row - self.first])
+    }
+
+    fn unpack_block(&mut self) -> Option<()> {
+        if self.is_in_order {
+            self.first += self.unpacked.len();
+            self.unpacked.clear();
+        }
+        let count = Some(BLOCK_ROWS.min(self.rows_left)).filter(|&count| count > 0)?;
+        let (mut own, mut first) = ([[0; BLOCK_ROWS]; 5], [[0; BLOCK_ROWS]; 2]);
+        own.iter_mut().try_for_each(|column| columns::unpack(&mut self.blocks, &mut column[..count]))?;
+        let [revisions, births, times, stamps, continues] = &own;
+        let continuing = continues[..count].iter().filter(|&&flag| flag != 0).count();
+        first
+            .iter_mut()
+            .try_for_each(|column| columns::unpack(&mut self.blocks, &mut column[..continuing]))?;
+        let mut next = 0;
+        self.unpacked.extend((0..count).map(|row| {
+            let (own, runs_on) = ((revisions[row], times[row]), continues[row] != 0);
+            let (first_revision, first_time) =
+                select_unpredictable(runs_on, (first[0][next], first[1][next]), own);
+            next += usize::from(runs_on);
+            let numbers = [own.0, births[row], own.1, first_revision, first_time];
+            StoredVersion { numbers, stamp: stamps[row], between: &[] }
+        }));
+        self.rows_left -= count;
+        while !self.between.is_empty() {
+            let ((row, between), rest) = postcard::take_from_bytes::<(u32, &[u8])>(self.between).ok()?;
+            let Some(version) = self.unpacked.get_mut((row as usize).checked_sub(self.first)?) else { break };
+            (version.between, self.between) = (between, rest);
+        }
+        (self.rows_left > 0 || self.blocks.is_empty() && self.between.is_empty()).then_some(())
+    }
+}
+
 impl VersionSections {
     pub fn write<'a>(
         versions: impl Iterator<Item = &'a Version>,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
-        out.begin(BLOCKS)?;
-        let mut rows = (0_u32..).zip(versions).peekable();
-        let mut block: [Vec<u64>; 7] = std::array::from_fn(|_| Vec::with_capacity(BLOCK_ROWS));
-        let mut packed = Vec::new();
-        let mut between = Vec::new();
-        while rows.peek().is_some() {
-            let [revisions, births, times, stamps, continues, first_revisions, first_times] = &mut block;
-            // A merge takes them from all over its inputs.
-            let own = Vec::from_iter(rows.by_ref().take(BLOCK_ROWS));
-            prefetch_all(own.iter().map(|&(_, version)| std::ptr::from_ref(version)));
-            for (row, version) in own {
-                let [revision, born, time, first_revision, first_time] = version.fixed.to_numbers();
-                let continues_a_run = (first_revision, first_time) != (revision, time);
-                revisions.push(revision);
-                births.push(born);
-                times.push(time);
-                stamps.push(version.stamp.0);
-                continues.push(continues_a_run.into());
-                if continues_a_run {
-                    first_revisions.push(first_revision);
-                    first_times.push(first_time);
-                }
-                if !version.between.is_empty() {
-                    // A length and then the bytes, as postcard would write them one by one.
-                    between = postcard::to_extend(&(row, version.between.len()), between)
-                        .expect("writing to memory cannot fail");
-                    between.extend_from_slice(&version.between);
-                }
+        let mut writer = VersionWriter::new(out)?;
+        versions.into_iter().try_for_each(|version| writer.add(version.into()))?;
+        writer.finish()
+    }
+
+    /// Each input comes with its number of rows.
+    pub fn merge(inputs: &[(&Self, u32)], origins: &[Origin], out: &mut SectionWriter<'_>) -> io::Result<()> {
+        const AHEAD: usize = 16;
+        let mut last_rows = vec![0; inputs.len()];
+        let is_in_order =
+            origins.iter().all(|it| std::mem::replace(&mut last_rows[it.segment as usize], it.row) <= it.row);
+        let earlier = inputs.iter().map(|&(input, rows)| match input.stored {
+            Stored::Blocks(_) => Ok(Vec::new()),
+            Stored::Compressed { .. } => input.read(rows as usize),
+        });
+        let earlier: Vec<_> = earlier.collect::<Result<_, _>>().map_err(io::Error::other)?;
+        let mut readers = Vec::from_iter(inputs.iter().zip(&earlier).map(|(&(input, rows), earlier)| {
+            let mut reader = input.reader(rows as usize, is_in_order);
+            reader.unpacked.extend(earlier.iter().map(StoredVersion::from));
+            reader
+        }));
+        let mut writer = VersionWriter::new(out)?;
+        for (place, origin) in origins.iter().enumerate() {
+            if let Some(later) = origins.get(place + AHEAD).filter(|_| !is_in_order) {
+                prefetch(readers[later.segment as usize].unpacked.as_ptr().wrapping_add(later.row as usize));
             }
-            for column in &mut block {
-                columns::pack(column, &mut packed);
-                column.clear();
-            }
-            out.write_all(&packed)?;
-            packed.clear();
+            writer
+                .add(readers[origin.segment as usize].get(origin.row as usize).map_err(io::Error::other)?)?;
         }
-        out.section(BETWEEN, &between)
+        writer.finish()
+    }
+
+    fn reader(&self, rows: usize, is_in_order: bool) -> VersionReader<'_> {
+        let (blocks, between) = match &self.stored {
+            Stored::Blocks(blocks) => {
+                (blocks.read_all(), self.between.as_ref().map_or(&[][..], Paged::read_all))
+            }
+            Stored::Compressed { .. } => Default::default(),
+        };
+        let unpacked = Vec::with_capacity(if is_in_order { BLOCK_ROWS } else { rows });
+        VersionReader { blocks, between, rows_left: rows, unpacked, first: 0, is_in_order }
     }
 
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {
@@ -96,12 +228,16 @@ impl VersionSections {
 
     /// The version of each of the segment's rows.
     pub fn read(&self, rows: usize) -> Result<Vec<Version>, Damaged> {
-        let mut versions = match &self.stored {
-            Stored::Blocks(blocks) => {
-                read_blocks(blocks.read_all(), rows).ok_or(Damaged::Malformed(BLOCKS))?
+        let Stored::Compressed { fixed, stamps } = &self.stored else {
+            let (mut reader, mut versions) = (self.reader(rows, true), Vec::with_capacity(rows));
+            for row in 0..rows {
+                let StoredVersion { numbers, stamp, between } = reader.get(row)?;
+                let fixed = FixedVersion::from_numbers(numbers).ok_or(Damaged::Malformed(BLOCKS))?;
+                versions.push(Version { fixed, stamp: PutStamp(stamp), between: between.into() });
             }
-            Stored::Compressed { fixed, stamps } => self.read_compressed(fixed, stamps.as_ref(), rows)?,
+            return Ok(versions);
         };
+        let mut versions = self.read_compressed(fixed, stamps.as_ref(), rows)?;
         let mut rest = self.between.as_ref().map_or(&[][..], Paged::read_all);
         while !rest.is_empty() {
             let (row, between): (u32, &[u8]);
@@ -135,33 +271,6 @@ impl VersionSections {
     }
 }
 
-fn read_blocks(mut bytes: &[u8], rows: usize) -> Option<Vec<Version>> {
-    let mut versions = Vec::with_capacity(rows);
-    let mut own = [[0; BLOCK_ROWS]; 5];
-    let mut first = [[0; BLOCK_ROWS]; 2];
-    while versions.len() < rows {
-        let count = BLOCK_ROWS.min(rows - versions.len());
-        own.iter_mut().try_for_each(|column| columns::unpack(&mut bytes, &mut column[..count]))?;
-        let [revisions, births, times, stamps, continues] = &own;
-        let continuing = continues[..count].iter().filter(|&&flag| flag != 0).count();
-        first.iter_mut().try_for_each(|column| columns::unpack(&mut bytes, &mut column[..continuing]))?;
-        let mut firsts = first[0].iter().copied().zip(first[1]);
-        for row in 0..count {
-            let (first_revision, first_time) =
-                if continues[row] == 0 { (revisions[row], times[row]) } else { firsts.next()? };
-            let fixed = FixedVersion::from_numbers([
-                revisions[row],
-                births[row],
-                times[row],
-                first_revision,
-                first_time,
-            ])?;
-            versions.push(Version { fixed, stamp: PutStamp(stamps[row]), between: Box::default() });
-        }
-    }
-    bytes.is_empty().then_some(versions)
-}
-
 fn decompress<T: FromBytes + IntoBytes + Default + Clone>(
     name: &'static str,
     section: &Paged,
@@ -189,12 +298,16 @@ mod tests {
         Version { fixed: FixedVersion::from_numbers(numbers).unwrap(), stamp, between }
     }
 
-    fn read_back(rows: usize, write: impl FnOnce(&mut SectionWriter<'_>)) -> Result<String, Damaged> {
+    fn opened(write: impl FnOnce(&mut SectionWriter<'_>)) -> VersionSections {
         let mut bytes = Vec::new();
         let mut out = SectionWriter::new(&mut bytes);
         write(&mut out);
         out.finish().unwrap();
-        Ok(format!("{:?}", VersionSections::open(&Sections::open(bytes.into())?)?.read(rows)?))
+        VersionSections::open(&Sections::open(bytes.into()).unwrap()).unwrap()
+    }
+
+    fn read_back(rows: usize, write: impl FnOnce(&mut SectionWriter<'_>)) -> Result<String, Damaged> {
+        Ok(format!("{:?}", opened(write).read(rows)?))
     }
 
     #[test]
@@ -217,6 +330,18 @@ mod tests {
                 }
             };
             assert_eq!(read_back(rows, write_as_before), Ok(format!("{versions:?}")));
+
+            let both = [opened(write), opened(write_as_before)];
+            let kept = (0..rows as u32).filter(|row| row % 5 != 1 && !(200..600).contains(row));
+            let mut origins = Vec::from_iter(kept.map(|row| Origin { segment: row % 2, row }));
+            for _ in ["in order", "out of it"] {
+                let inputs = both.each_ref().map(|input| (input, rows as u32));
+                let merged =
+                    read_back(origins.len(), |out| VersionSections::merge(&inputs, &origins, out).unwrap());
+                let wanted = Vec::from_iter(origins.iter().map(|origin| &versions[origin.row as usize]));
+                assert_eq!(merged, Ok(format!("{wanted:?}")));
+                origins.reverse();
+            }
         }
     }
 }

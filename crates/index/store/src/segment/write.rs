@@ -9,7 +9,8 @@ use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
 use super::{
-    Catalog, CommitList, Keyed, Segment, Span, Written, identities::Identities, written::WrittenSections,
+    Catalog, CommitList, Keyed, Segment, Span, Written, identities::Identities, versions::VersionSections,
+    written::WrittenSections,
 };
 use crate::{
     retention::Retention,
@@ -55,7 +56,8 @@ pub fn build<F: Keyed>(
         order = F::build(&contents, &mut out)?;
         let ordered = order.iter().map(|&place| &rows[place as usize]);
         Identities::write(F::KEYS, ordered.clone().map(|row| (&row.put.key, &*row.put.id)), &mut out)?;
-        Catalog::write(span, ordered.clone().map(|row| row.version), &mut out)?;
+        Catalog::write_span(span, &mut out)?;
+        VersionSections::write(ordered.clone().map(|row| row.version), &mut out)?;
         WrittenSections::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
@@ -142,18 +144,20 @@ impl<'a, F: Keyed> Merge<'a, F> {
         for origin in self.origins.iter_mut().filter(|origin| origin.segment as usize == kept.len()) {
             *origin = Origin { segment: 0, row: self.blanks.rows[origin.row as usize] };
         }
-        let versions = self.inputs.iter().map(|input| input.catalog.versions());
-        let versions: Vec<_> = versions.collect::<Result<_, _>>().map_err(io::Error::other)?;
-        let rows = || self.origins.iter().map(|origin| (origin.segment as usize, origin.row));
         let identities = Vec::from_iter(self.inputs.iter().map(|input| &input.catalog.identities));
         Identities::merge(F::KEYS, &identities, &self.origins, &self.blanks.rows, &mut out)?;
-        let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
-        Catalog::write(span, versions, &mut out)?;
-        let written =
-            rows().map(|(input, row)| (self.inputs[input].born(row), self.inputs[input].first_put(row)));
-        WrittenSections::write(written, &mut out)?;
+        Catalog::write_span(span, &mut out)?;
         let catalogs = || self.inputs.iter().map(|input| &input.catalog);
+        let versions = Vec::from_iter(catalogs().map(|it| (&it.versions, it.rows())));
+        VersionSections::merge(&versions, &self.origins, &mut out)?;
+        if catalogs().any(|it| it.written.bytes() > 0) {
+            let written = |&Origin { segment, row }: &Origin| {
+                let input = &self.inputs[segment as usize];
+                (input.born(row), input.first_put(row))
+            };
+            WrittenSections::write(self.origins.iter().map(written), &mut out)?;
+        }
         let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
         let is_kept = |it: &&StoredTombstone| {
             it.commit.get() > self.cooled && self.only.is_none_or(|slots| slots.contains(DocKey(it.key)))

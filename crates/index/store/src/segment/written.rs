@@ -33,16 +33,19 @@ impl WrittenSections {
         rows: impl Iterator<Item = (Commit, Written)> + Clone,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
-        let mut column = |section, value: fn(Written) -> u64| {
+        if rows.clone().all(|(born, written)| born == written.commit) {
+            return Ok(());
+        }
+        let mut column = |section, values: Vec<u64>| {
             let mut packed = Vec::new();
-            columns::pack(&Vec::from_iter(rows.clone().map(|(_, written)| value(written))), &mut packed);
+            columns::pack(&values, &mut packed);
             out.section(section, &packed)
         };
-        if rows.clone().any(|(born, written)| born != written.commit) {
-            column(COMMITS, |written| written.commit.0)?;
-            if rows.clone().any(|(_, written)| written.stamp_rise > 0) {
-                column(STAMP_RISES, |written| written.stamp_rise)?;
-            }
+        let mut has_rises = false;
+        let commits = rows.clone().inspect(|(_, written)| has_rises |= written.stamp_rise > 0);
+        column(COMMITS, commits.map(|(_, written)| written.commit.0).collect())?;
+        if has_rises {
+            column(STAMP_RISES, rows.map(|(_, written)| written.stamp_rise).collect())?;
         }
         Ok(())
     }

@@ -173,7 +173,8 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the layout is not empty, a block that was made has its size, and a large one is made of zeros.
         unsafe {
             if large::is_large(layout) {
-                return self.alloc(layout);
+                note_allocated(layout.size() as isize);
+                return large::allocate_zeroed(layout.size());
             }
             if Class::of(layout).is_none() && rounded(layout) == layout {
                 note_allocated(layout.size() as isize);

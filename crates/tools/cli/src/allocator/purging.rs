@@ -14,6 +14,8 @@ const MOST_CORES_IF_SMALL: usize = 4;
 const PIECE_KIB_IF_SMALL: c_long = 64;
 /// Elsewhere the heap is purged once it has this much more free than in use, as after a rush or when a hold ends.
 const MOST_EXCESS_BYTES: i64 = 512 << 20;
+/// Of freed [large](super::large) blocks. That covers a busy shard's merges in memory.
+const KEPT_LARGE_BYTES: usize = 96 << 20;
 const LOOK_EVERY: Duration = Duration::from_secs(4);
 
 pub fn start() {
@@ -21,6 +23,7 @@ pub fn start() {
         return mimalloc::option_set(sys::mi_option_arena_purge_min_size, PIECE_KIB_IF_SMALL);
     }
     purge_only_on_request();
+    super::large::keep_up_to(KEPT_LARGE_BYTES);
     let look = || {
         loop {
             thread::sleep(LOOK_EVERY);

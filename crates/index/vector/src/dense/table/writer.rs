@@ -26,6 +26,35 @@ const PIECE_PAGES: usize = 4;
 /// A step asks for the tails of this many cells at a time.
 const BURST_CELLS: usize = 40;
 
+/// The deaths in one cell.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Deaths {
+    count: u32,
+    /// A bit for each of their documents, which others share.
+    marks: [u32; 15],
+}
+
+impl Deaths {
+    #[inline]
+    fn bit(document: u32) -> (usize, u32) {
+        let hash = document.wrapping_mul(0x9e37_79b9);
+        (((hash >> 16) as usize * 15) >> 16, 1 << ((hash >> 11) % 32))
+    }
+
+    #[inline]
+    fn mark(&mut self, document: u32) {
+        let (word, bit) = Self::bit(document);
+        self.marks[word] |= bit;
+    }
+
+    #[inline]
+    fn may_have(&self, document: u32) -> bool {
+        let (word, bit) = Self::bit(document);
+        self.marks[word] & bit != 0
+    }
+}
+
 pub struct TableWriter {
     table: CellTable,
     pool: Pool,
@@ -34,7 +63,7 @@ pub struct TableWriter {
     staged: Vec<(Place, usize, RowId, Tags)>,
     sketches: Vec<u8>,
     /// For each generation and cell, the deaths since it was rewritten.
-    deaths: BTreeMap<Generation, Vec<u32>>,
+    deaths: BTreeMap<Generation, Vec<Deaths>>,
     /// Cells that the next step rewrites for their deaths.
     dying: Vec<Place>,
     /// Each batch of retired entries, oldest first.
@@ -126,11 +155,12 @@ impl TableWriter {
         }
     }
 
-    pub fn note_death(&mut self, segment: &DenseSegment, row: u32) {
+    pub fn note_death(&mut self, segment: &DenseSegment, row: u32, document: u32) {
         for (place, _) in segment.filed_entries(row) {
             let deaths = self.deaths_in(place);
-            *deaths += 1;
-            let deaths = *deaths as usize;
+            deaths.count += 1;
+            deaths.mark(document);
+            let deaths = deaths.count as usize;
             // Reading the cell's size would miss the cache, so that is done only now and then.
             let size =
                 || self.table.shelf(place.generation())?.cell(place.cell()).map(|it| it.sorted.count());
@@ -140,13 +170,14 @@ impl TableWriter {
         }
     }
 
-    fn deaths_in(&mut self, place: Place) -> &mut u32 {
+    fn deaths_in(&mut self, place: Place) -> &mut Deaths {
         let deaths = self.deaths.entry(place.generation()).or_default();
-        deaths.resize(deaths.len().max(usize::from(place.cell()) + 1), 0);
+        deaths.resize(deaths.len().max(usize::from(place.cell()) + 1), Deaths::default());
         &mut deaths[usize::from(place.cell())]
     }
 
     /// Takes the next step, and returns its number. A cell that it rewrites keeps the entries that are `current`, and retires the rest.
+    /// An entry may cease to be so only by a noted death, or when its row is added again.
     pub fn step(&mut self, is_current: impl Fn(RowId, Tags) -> bool) -> u64 {
         self.step += 1;
         let mut staged = std::mem::take(&mut self.staged);
@@ -213,6 +244,7 @@ impl TableWriter {
         let step = self.step;
         let width = self.table.width;
         let pool = self.pool.clone();
+        let mut changed = std::mem::take(self.deaths_in(place));
         let shelf = self.shelf_for(place);
         let old = shelf.cell(place.cell()).expect("room was made").clone();
         let length = &mut shelf.tail_lengths[usize::from(place.cell())];
@@ -220,10 +252,17 @@ impl TableWriter {
         old.sorted.add_entries(&mut entries);
         entries.extend(old.tail.entries(*length as usize));
         added.for_each(|entry| entries.push(entry));
-        // With no branch between them, the cache misses overlap.
-        let current = Vec::from_iter(entries.iter().map(|entry| is_current(entry.id, entry.tags)));
-        let mut current = current.into_iter();
-        let left_out = Vec::from_iter(entries.extract_if(.., |_| current.next() == Some(false)));
+        entries[old.sorted.count()..].iter().for_each(|entry| changed.mark(entry.id.document));
+        // Asking about an entry misses the cache. With no branch between them, those misses overlap.
+        let (mut doubted, mut count) = (vec![0; entries.len()], 0);
+        for (at, entry) in entries.iter().enumerate() {
+            doubted[count] = at;
+            count += usize::from(changed.may_have(entry.id.document));
+        }
+        let current =
+            Vec::from_iter(doubted[..count].iter().map(|&at| is_current(entries[at].id, entries[at].tags)));
+        let outdated = doubted[..count].iter().zip(current).rev().filter(|(_, is_current)| !is_current);
+        let left_out = Vec::from_iter(outdated.map(|(&at, _)| entries.swap_remove(at)));
 
         let mut cell;
         (cell, *length) = new_cell(&pool, &mut entries, width, 8);
@@ -239,7 +278,6 @@ impl TableWriter {
         }
         *shelf.cell_mut(place.cell()) = cell;
         self.retired.extend((!left_out.is_empty()).then_some((step, place)));
-        *self.deaths_in(place) = 0;
     }
 
     /// Frees what only searches from before this step would read, and the cells of all other generations than these.
