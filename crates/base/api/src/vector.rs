@@ -1,5 +1,7 @@
 //! Vectors, read straight from an array of numbers or from base64, and written as base64.
 
+mod token_values;
+
 use std::{fmt, sync::LazyLock};
 
 use base64::{
@@ -10,7 +12,7 @@ use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
 };
-use tidemark_core::{TokenBits, round_to_bytes, wide::wide};
+use tidemark_core::{TokenBits, round_to_bytes};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{
@@ -20,6 +22,7 @@ use utoipa::{
 };
 use zerocopy::IntoBytes;
 
+pub use self::token_values::TokenValues;
 use crate::ApiError;
 
 const PADDING: GeneralPurposeConfig =
@@ -50,19 +53,24 @@ impl Vector {
 /// Token vectors, row after row. Parsing has checked that the values are finite.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Tokens {
-    pub values: Vec<f32>,
+    pub values: TokenValues,
     /// The length of every row. Base64 does not tell it.
     pub dims: Option<usize>,
 }
 
 impl Tokens {
     pub fn new(values: Vec<f32>, dims: usize) -> Self {
-        Self { values, dims: Some(dims) }
+        Self { values: values.into(), dims: Some(dims) }
     }
 
-    /// The values, if they make from one to `max_rows` rows of the cluster's dimensions.
+    /// The values, if they pass [`Self::check_shape`].
     pub fn checked(&self, dims: usize, max_rows: usize) -> Result<&[f32], ApiError> {
-        let count = self.values.len();
+        self.check_shape(dims, max_rows).map(|()| &*self.values)
+    }
+
+    /// Says whether the values make from one to `max_rows` rows of the cluster's dimensions.
+    pub fn check_shape(&self, dims: usize, max_rows: usize) -> Result<(), ApiError> {
+        let count = self.values.count();
         if let Some(found) = self.dims.filter(|&found| found != dims) {
             return Err(ApiError::invalid(format!(
                 "`tokens` has vectors of {found} dimensions, but this cluster's token vectors have {dims}"
@@ -80,7 +88,7 @@ impl Tokens {
             let rows = count / dims;
             return Err(ApiError::too_large(format!("`tokens` has {rows} vectors; the limit is {max_rows}")));
         }
-        Ok(&self.values)
+        Ok(())
     }
 }
 
@@ -91,7 +99,7 @@ pub fn tokens_as_stored(bits: TokenBits, values: &[f32], dims: usize) -> Vec<f32
         return values.to_vec();
     }
     let given = Tokens::new(values.to_vec(), dims);
-    let received = ByteTokens::round(&given).and_then(|sent| sent.widen::<de::value::Error>().ok());
+    let received = ByteTokens::round(&given).and_then(|sent| sent.decode::<de::value::Error>().ok());
     bits.as_stored(&received.unwrap_or(given).values, dims)
 }
 
@@ -137,7 +145,7 @@ impl ByteTokens {
         Some(Self { scales: Vector(scales.collect::<Option<_>>()?), int8: BASE64.encode(bytes) })
     }
 
-    fn widen<E: de::Error>(self) -> Result<Tokens, E> {
+    fn decode<E: de::Error>(self) -> Result<Tokens, E> {
         let bytes =
             BASE64.decode(&self.int8).map_err(|error| E::custom(format_args!("bad base64: {error}")))?;
         let (count, rows) = (bytes.len(), self.scales.0.len());
@@ -146,24 +154,12 @@ impl ByteTokens {
                 "`int8` has {count} values, which make no {rows} equal rows"
             )));
         }
-        let mut values = Vec::with_capacity(count);
-        wide(
-            #[inline(always)]
-            || {
-                let outs = values.spare_capacity_mut().chunks_mut(count / rows);
-                for ((out, row), scale) in outs.zip(bytes.chunks(count / rows)).zip(&self.scales.0) {
-                    out.iter_mut()
-                        .zip(row)
-                        .for_each(|(out, byte)| _ = out.write(f32::from(byte.cast_signed()) * scale));
-                }
-            },
-        );
-        // SAFETY: the rows divide the bytes, each has a scale, and each byte has been written as a value.
-        unsafe { values.set_len(count) };
-        if !self.scales.0.iter().all(|scale| (scale * f32::from(i8::MIN)).is_finite()) {
-            Append(&mut values).check_finite(0)?;
+        let may_overflow = self.scales.0.iter().any(|scale| !(scale * f32::from(i8::MIN)).is_finite());
+        let values = TokenValues::of_bytes(bytes, self.scales.0);
+        if may_overflow {
+            Append(&mut values.to_vec()).check_finite(0)?;
         }
-        Ok(Tokens::new(values, count / rows))
+        Ok(Tokens { values, dims: Some(count / rows) })
     }
 }
 
@@ -245,28 +241,27 @@ impl<'de> Visitor<'de> for TokensVisitor {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Tokens, A::Error> {
-        ByteTokens::deserialize(MapAccessDeserializer::new(map))?.widen()
+        ByteTokens::deserialize(MapAccessDeserializer::new(map))?.decode()
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Tokens, E> {
         let mut values = Vec::new();
         Append(&mut values).visit_str(text)?;
-        Ok(Tokens { values, dims: None })
+        Ok(Tokens { values: values.into(), dims: None })
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut rows: A) -> Result<Tokens, A::Error> {
-        let mut tokens = Tokens::default();
-        let mut start = 0;
-        while rows.next_element_seed(Append(&mut tokens.values))?.is_some() {
-            let length = tokens.values.len() - start;
-            let dims = *tokens.dims.get_or_insert(length);
+        let (mut values, mut first_length, mut start) = (Vec::new(), None, 0);
+        while rows.next_element_seed(Append(&mut values))?.is_some() {
+            let length = values.len() - start;
+            let dims = *first_length.get_or_insert(length);
             if length != dims {
                 let problem = format_args!("one token vector has {dims} dimensions and another {length}");
                 return Err(de::Error::custom(problem));
             }
             start += length;
         }
-        Ok(tokens)
+        Ok(Tokens { values: values.into(), dims: first_length })
     }
 }
 

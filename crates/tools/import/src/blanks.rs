@@ -23,7 +23,7 @@ fn may_be_real(held: &HeldDocument) -> bool {
 }
 
 fn puts_real_vectors(op: &Op) -> bool {
-    op.vector.iter().map(|it| &it.0).chain(op.tokens.iter().map(|it| &it.values)).any(|it| !is_blank(it))
+    op.vector.iter().map(|it| &*it.0).chain(op.tokens.iter().map(|it| &*it.values)).any(|it| !is_blank(it))
 }
 
 /// Drops those of the ops at the places `blanks` whose filing has real vectors, in the index or among the other ops.

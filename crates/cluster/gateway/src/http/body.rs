@@ -143,6 +143,8 @@ impl Budget {
             return Err(too_large(limit));
         }
         self.charge(body, bytes.len())?;
+        // The allocator has pages at hand for a large buffer of such a size.
+        body.bytes.reserve_exact((body.bytes.len() + bytes.len()).next_power_of_two() - body.bytes.len());
         body.bytes.extend_from_slice(bytes);
         Ok(())
     }

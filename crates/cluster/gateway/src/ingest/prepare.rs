@@ -164,15 +164,16 @@ impl Target {
                 return op.fields.as_ref().map_or(Ok(()), |it| check_fields("fields", it, names).map(drop));
             }
             Index::Dense => (
-                op.vector.as_ref().ok_or_else(|| needs("vector"))?.checked(self.dense_dims)?,
+                op.vector.as_ref().ok_or_else(|| needs("vector"))?.checked(self.dense_dims)?.into(),
                 self.dense_dims,
             ),
             Index::Token => {
                 let tokens = op.tokens.as_ref().ok_or_else(|| needs("tokens"))?;
-                (tokens.checked(self.token_dims, MAX_DOCUMENT_TOKENS)?, self.token_dims)
+                tokens.check_shape(self.token_dims, MAX_DOCUMENT_TOKENS)?;
+                (tokens.values.to_floats(), self.token_dims)
             }
         };
-        tidemark_vector::check(values, dims).map_err(invalid_vector)
+        tidemark_vector::check(&values, dims).map_err(invalid_vector)
     }
 
     /// Encodes a batch that has passed [`Target::check`].
@@ -218,8 +219,12 @@ impl Target {
             }
             Index::Token => (ops.iter().flat_map(|op| &op.tokens))
                 .map(|tokens| {
-                    tidemark_vector::encode_tokens_in(self.token_bits, &tokens.values, self.token_dims)
-                        .map_err(invalid_vector)
+                    tidemark_vector::encode_tokens_in(
+                        self.token_bits,
+                        &tokens.values.to_floats(),
+                        self.token_dims,
+                    )
+                    .map_err(invalid_vector)
                 })
                 .collect(),
         }

@@ -328,19 +328,20 @@ impl<'a> Coded<'a> {
     /// Whether one word in eight or more continues a run of eight words that has come before.
     pub(super) fn repeats_itself(&self) -> bool {
         const SLOT_BITS: u32 = 12;
-        let (mut codes, mut seen) = (Vec::new(), [0_u16; 1 << SLOT_BITS]);
+        let (mut codes, mut seen) = (Vec::new(), [0_u16; (1 << SLOT_BITS) + 1]);
         self.read_codes(&mut codes);
-        // Of a long text, only the runs with some hashes are looked at, so that the slots suffice.
+        // Of a long text, only the runs with some hashes are looked at, so that the slots suffice. The others go to the last.
         let unsampled_bits = (codes.len() >> SLOT_BITS).checked_ilog2().map_or(0, |bits| bits + 1);
         let (mut run, mut sampled, mut repeated) = (0_u64, 0, 0);
         for &code in &codes {
             run = (run << 8).wrapping_add(u64::from(code).wrapping_mul(0x9e37_79b9_7f4a_7c15));
             let hash = (run ^ run >> 29).wrapping_mul(0xd6e8_feb8_6659_fd93);
-            if hash.leading_zeros() >= unsampled_bits {
-                let (slot, tag) = (&mut seen[(hash >> 32) as usize % (1 << SLOT_BITS)], (hash >> 16) as u16);
-                sampled += 1;
-                repeated += usize::from(std::mem::replace(slot, tag) == tag);
-            }
+            let is_sampled = hash.leading_zeros() >= unsampled_bits;
+            let slot =
+                select_unpredictable(is_sampled, (hash >> 32) as usize % (1 << SLOT_BITS), 1 << SLOT_BITS);
+            let tag = (hash >> 16) as u16;
+            sampled += usize::from(is_sampled);
+            repeated += usize::from(is_sampled & (std::mem::replace(&mut seen[slot], tag) == tag));
         }
         // A text of a few runs, over and over, may have none of those hashes.
         8 * repeated >= sampled || sampled < codes.len() >> (unsampled_bits + 1)

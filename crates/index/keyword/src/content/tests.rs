@@ -148,3 +148,14 @@ fn english_is_coded_and_other_texts_are_no_larger_for_it() {
         assert!(pack(text).len() <= compress(text).len() * 11 / 10, "{text}");
     }
 }
+
+#[test]
+fn a_long_text_is_tried_in_zstd_only_if_it_repeats_itself() {
+    let (random, english) = (&mut StdRng::seed_from_u64(1), Vec::from_iter(ENGLISH.split(' ')));
+    for (words, times) in [(900, 1), (100_000, 1), (450, 2), (40_000, 2), (3, 30_000), (1, 9000), (700, 100)]
+    {
+        let passage = String::from_iter((0..words).flat_map(|_| [*english.choose(random).unwrap(), " "]));
+        let codes = coded::pack(&passage.repeat(times)).unwrap();
+        assert_eq!(Coded::open(&codes).unwrap().repeats_itself(), times > 1, "{words} words {times} times");
+    }
+}

@@ -132,17 +132,22 @@ impl Sketcher {
 fn mixed(block: &Block, signs: u64) -> Block {
     const HALF: usize = SKETCH_DIMS / 2;
     let signs = [signs as u32, (signs >> HALF) as u32];
-    let mut values: Block = std::array::from_fn(|dim| {
+    let values: Block = std::array::from_fn(|dim| {
         f32::from_bits(block[dim].to_bits() ^ (signs[dim / HALF] >> (dim % HALF) << 31)) / 8.0
     });
-    for _ in 0..SKETCH_DIMS.ilog2() {
-        let (mut next, (low, high)) = ([[0.0; 2]; HALF], values.split_at(HALF));
-        for (pair, (low, high)) in next.iter_mut().zip(low.iter().zip(high)) {
-            *pair = [low + high, low - high];
-        }
-        values = transmute!(next);
+    let values = butterflies::<8>(&butterflies::<16>(&butterflies::<32>(&values)));
+    butterflies::<1>(&butterflies::<2>(&butterflies::<4>(&values)))
+}
+
+/// Replaces each two values that are `STRIDE` apart with their sum and difference. In this form it vectorises.
+#[inline(always)]
+fn butterflies<const STRIDE: usize>(values: &Block) -> Block {
+    let mut next = [0.0; SKETCH_DIMS];
+    for dim in 0..SKETCH_DIMS {
+        let sign = if dim & STRIDE == 0 { 0 } else { 1 << 31 };
+        next[dim] = values[dim ^ STRIDE] + f32::from_bits(values[dim].to_bits() ^ sign);
     }
-    values
+    next
 }
 
 /// A query, rotated as sketches are.

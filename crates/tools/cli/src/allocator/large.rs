@@ -85,8 +85,12 @@ pub fn keep_up_to(bytes: usize) {
 /// A block that begins at a huge page, or null.
 #[cold]
 pub fn allocate(bytes: usize) -> *mut u8 {
-    let kept = bytes.is_multiple_of(HUGE_PAGE_BYTES).then(|| with_kept(|kept| kept.take(bytes))).flatten();
-    kept.map_or_else(|| allocate_zeroed(bytes), ptr::with_exposed_provenance_mut)
+    take_kept(bytes).unwrap_or_else(|| allocate_zeroed(bytes))
+}
+
+fn take_kept(bytes: usize) -> Option<*mut u8> {
+    let start = bytes.is_multiple_of(HUGE_PAGE_BYTES).then(|| with_kept(|kept| kept.take(bytes)))?;
+    start.map(ptr::with_exposed_provenance_mut)
 }
 
 #[cold]
@@ -134,7 +138,7 @@ unsafe fn unmap(block: *mut u8, bytes: usize) {
     }
 }
 
-/// Moves a block's pages, and copies none. If it returns null, the block is as it was.
+/// Moves a block's pages, unless kept ones will hold a copy. If it returns null, the block is as it was.
 ///
 /// # Safety
 ///
@@ -146,6 +150,10 @@ pub unsafe fn resize(block: *mut u8, bytes: usize, wanted: usize) -> *mut u8 {
     let resized = unsafe {
         if wanted <= bytes {
             mm::mremap(block.cast(), bytes, wanted, mm::MremapFlags::empty())
+        } else if let Some(place) = take_kept(wanted) {
+            place.copy_from_nonoverlapping(block, bytes);
+            free(block, bytes);
+            return place;
         } else {
             // The kernel's own choice of a place need not begin at a huge page.
             let place = allocate_zeroed(wanted);
