@@ -209,8 +209,11 @@ mod tests {
 
         let reader = retire(true);
         assert_eq!(spares.pages.lock()[0].hole.0.metadata().unwrap().blocks(), 0);
+        assert_eq!(spares.bytes(), 2 * PAGE_BYTES);
+        // Tmpfs caches no holes.
+        let is_cached = spares.pages.lock()[1].is_cached();
         spares.make_room(PAGE_BYTES as usize);
-        assert_eq!(spares.bytes(), PAGE_BYTES);
+        assert_eq!(spares.bytes(), u64::from(is_cached) * PAGE_BYTES);
         spares.make_room(PAGE_BYTES as usize);
         assert!(spares.pages.lock().is_empty());
         assert!(reader[..] == contents);
