@@ -12,3 +12,89 @@ One machine holds one copy at most, with no network and no other tenants. These 
 The smallest cluster that answers them is the 64 cores themselves, and two machines for the load.
 
 A fifth needs more machines: does the brief's rate of 6,000 count for 30 minutes on any cluster? Three copies answer 4,700 at most, so six should hold it with a third to spare.
+
+## Method
+
+20 million real documents (seed 303) and 30,000 writes/s an index, with keys and TLS, from plain release builds. Every machine was a Zen 4 with AVX-512, whose traffic passes through a tunnel on its own cores.
+Six of 8 cores and 32 GB held three copies of two partitions, on 24 GB of disk. Three of 5, 5 and 6 cores each ran a log node and a gateway. Two more made the load.
+Each machine's kernel counters were read once a second, and the gateways' histograms, whose buckets double, every five. Each figure is from one run.
+
+*Before* is e3c5fdd2. *Midway* adds the smaller files, the new keyword sweep, upkeep that gives way and the routing that ends herds. One gateway's machine was replaced between them, and the shards were dealt to the partitions differently.
+
+## The limit
+
+It is counted for today's algorithms, as the cache lines that they must read. A line took 12 ns on these machines with six threads searching. The lines are estimated from counters in 0.5.0's stages: for dense, 89,000 with no filter and 11,000-30,000 with one, less a quarter for [the new rule](dense-juries.md). The small parts are estimates from bytes moved.
+
+| CPU | The limit | Before | Midway |
+| --- | --- | --- | --- |
+| Keyword stage, ms a search: 46,000 lines in each partition | 1.1 | 4.5 | 4.4 |
+| Dense stage: about 45,000 in each | 1.1 | 2.4 | 2.4 |
+| The shards' other work | 0.2 | 0.7 | 0.7 |
+| Gateway | 0.14 | 0.8 | 0.8 |
+| **A search** | **2.5** | **8.45** | **8.3** |
+| A write to one index, with three copies, gateway and log, µs | 21 | 121 | 110 |
+| Cores that 90,000 writes/s leave | 62 | 53 | 54 |
+| **Searches/s, at most** | **24,000** | **4,080** | **4,650** |
+
+So the cluster was 5.2 times from the limit. A search's cost makes 3.3 of that, writes 1.15, and cores that searches can't use 1.4.
+
+## The machines
+
+Shares of each machine's cores in %, over a minute at 4,800 searches/s offered. *Stolen* is time for which the host ran something else.
+
+| | Computing | In the kernel | Of both, the tunnel | Stolen | Waiting for the disk | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before: the slower partition's shards | 71-85 | 9 | 2 | 2-16 | 0 | 4-5 |
+| Before: the other's | 68-70 | 7-8 | 1 | 0-3 | 0-1 | 22-23 |
+| Midway: the slower partition's | 86-87 | 8 | 2 | 1 | 0 | 4 |
+| Midway: the other's | 73-81 | 7-8 | 2 | 0-4 | 0 | 12-15 |
+| Midway: gateways with log nodes | 20-44 | 23-27 | 7-9 | 5-42 | 1-3 | 12-23 |
+
+A shard receives 18 MB/s and sends 10. It wrote 120-135 MB/s to its disk before, and 83-115 midway.
+
+**"70% in use" was a mean over unequal machines.** The same writes took one partition's machines 1.2 times as long as the other's. Those were full, and the other partition waited for them.
+
+## One search
+
+In ms inside the gateway. A search waits for every partition in each step, so half of the machines have finished when the quicker partition has, and the slower one is both the 90% and the last.
+
+| Step | Before, 3,000/s: typical | Slowest 1% | Midway, 3,000/s | | Midway, 4,800/s | |
+| --- | --- | --- | --- | --- | --- | --- |
+| Waiting for a wave | 5 | 39 | 5 | 22 | 9 | 48 |
+| Barrier and statistics | 13 | 122 | 11 | 61 | 19 | 94 |
+| Gathering | 31 | 196 | 21 | 84 | 67 | 196 |
+| Fetching, which most searches skip | 0 | 23 | 0 | 21 | 0 | 22 |
+| **At the client** | **66** | **344** | **53** | **134** | **116** | **Shed** |
+| The limit: three round trips of 2 ms, and half of 2.5 ms of work | 7 | | | | | |
+
+## Why the last were last
+
+| Cause | How it showed |
+| --- | --- |
+| A slower machine | Above. At 4,800/s the slower partition's queues were 34-38 ms, and the other's 9-12 |
+| A gateway's host | One or two of the three lost 30-66% of their cores. Their writes took four times as long to store. Before, that put fleets 12 s behind, and searches with a limit were refused |
+| Herds | One partition's three queues were 4, 111 and 70 ms at one instant, since all gateways chose the same replica |
+| A disk that hangs | At most times one shard had 8-13% of its cores waiting for a disk that can write 800 MB/s. At 2,900/s, before, 0.8% of the searches were shed in eight minutes. That run was then stopped |
+| More work | A pasted paragraph costs five times a plain search, but its median was only 9 ms higher. The queues make the tail |
+
+## The load
+
+20 million documents took 430 s before, and 380 midway. Every shard follows the same log, so all ended together, and they were 72-90% idle throughout. The writers wait for gateways and log nodes, of which two had lost half of their cores to the host.
+The limit is about 60 s: 60 million writes at 21 µs on 64 cores take 20, and each shard writes 15 GB at least once, while each log node stores 19 GB at the tunnel's 300 MB/s or so (estimated).
+
+## Faults, before
+
+At 1,900 searches/s, which is under half of the most.
+
+| Fault | Missed | What else happened |
+| --- | --- | --- |
+| A shard is killed, and started 25 s later | 1 | p99 was 207 and 227 ms in two windows of 10 s. It took 9 s to open its store, and 12 to catch up |
+| Four busy loops beside a shard, for a minute | 1,218, or 1.1% | 1,169 of them in the last 10 s |
+| A shard returns empty | 4,054, or 3.6% | It copied 18.7 GB from one peer in 142 s. **That peer kept the lent files while it merged, filled its disk, and every writer stopped for 105 s** |
+
+No checked answer broke a promise in any run. Among 284 answers against brute force, keyword lists were exact, dense recall@100 was 0.98, and the top ten overlapped the exact ones by 0.984.
+
+## Wrong guesses
+
+- That the disks could write only 130 MB/s, since every shard wrote just that much. It was what the merges needed.
+- That one replica's passing lack of room had refused puts. The report showed no refusal until a second copy was away.
