@@ -23,9 +23,9 @@ const DOUBT_CELLS: f32 = 12.0;
 const STRAYED_DOUBT_CELLS: f32 = 350.0;
 /// and at least this share of them is taken to be in cells, so that one late row is not the end of all trust.
 const LEAST_IN_CELLS: f32 = 0.125;
-/// Its [opening](opening_cells) has one cell in so many. On real text that is about a seventh of those that it scans.
-const OPENING_ONE_IN: usize = 384;
-const OPENING_ONE_IN_WITH_CONDITIONS: usize = 160;
+/// Its [opening](opening_cells) has one cell in so many. On real text that is about a twelfth of those that it scans.
+const OPENING_ONE_IN: usize = 768;
+const OPENING_ONE_IN_WITH_CONDITIONS: usize = 256;
 /// A search is early until it has scanned this many cells.
 const EARLY_CELLS: usize = 8;
 /// An early round multiplies the cells scanned by this, and a later one adds two fifths. Each round waits for memory
@@ -48,7 +48,7 @@ const NEAR_SCATTERS: f32 = 3.2;
 const LEAST_NEARNESS: f32 = 0.7;
 
 /// No search stops before it has scanned this many cells. Their entries can therefore be read together and tested best first, which
-/// halves the rows that ever lead. With conditions, searches go further anyway.
+/// spares over a third of the tests. With conditions, searches go further anyway.
 pub(crate) fn opening_cells(all_cells: usize, has_conditions: bool) -> usize {
     let one_in = if has_conditions { OPENING_ONE_IN_WITH_CONDITIONS } else { OPENING_ONE_IN };
     (all_cells / one_in).max(DOUBT_CELLS as usize + 1).min(all_cells)
@@ -146,7 +146,7 @@ fn a_query_gets_less_of_the_tolerance_the_less_its_best_centres_stand_out() {
 
 #[test]
 fn the_openings_by_which_holds_replay_stay_as_they_are() {
-    for (all_cells, opening) in [(1, [1, 1]), (512, [13, 13]), (4096, [13, 25]), (16_384, [42, 102])] {
+    for (all_cells, opening) in [(1, [1, 1]), (512, [13, 13]), (4096, [13, 16]), (16_384, [21, 64])] {
         assert_eq!([false, true].map(|has_conditions| opening_cells(all_cells, has_conditions)), opening);
     }
 }

@@ -210,18 +210,23 @@ impl DenseSegment {
         tidemark_segment::prefetch(self.scales.as_ptr().wrapping_add(row as usize * size_of::<F32>()));
     }
 
-    /// Asks for these rows in one of the planes.
+    /// Goes through some items, and meanwhile asks for the later ones' rows in one of the planes.
     #[inline(always)]
-    pub(super) fn prefetch_rows<'a>(
-        rows: impl Iterator<Item = (&'a Self, u32)> + Clone,
-        plane: fn(&Self) -> &Paged,
-    ) {
-        let start = |(segment, row): (&Self, u32)| {
+    pub(super) fn with_rows<'a, T>(
+        items: impl Iterator<Item = T> + Clone,
+        row_of: impl Fn(T) -> (&'a Self, u32) + Clone,
+        plane: impl Fn(&Self) -> &Paged + Copy,
+    ) -> impl Iterator<Item = T> {
+        /// Some processors drop the prefetches that follow so many, unless they have to wait for their pages.
+        const BYTES_AHEAD: usize = 24 * 64;
+        let mut later = items.clone().map(row_of);
+        prefetch_all(later.clone().map(|(segment, row)| {
             plane(segment).unnoted().as_ptr().wrapping_add(row as usize * segment.width())
-        };
-        prefetch_all(rows.clone().map(start));
-        // Their pages are now known.
-        rows.for_each(|(segment, row)| segment.prefetch_row(plane(segment), row));
+        }));
+        let ahead = later.clone().next().map_or(0, |(segment, _)| (BYTES_AHEAD / segment.width()).max(3));
+        let ask_for = move |(segment, row): (&Self, u32)| segment.prefetch_row(plane(segment), row);
+        later.by_ref().take(ahead).for_each(ask_for);
+        items.inspect(move |_| later.next().into_iter().for_each(ask_for))
     }
 
     #[inline]

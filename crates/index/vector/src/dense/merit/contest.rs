@@ -28,13 +28,20 @@ use crate::{
 
 /// Entries that have passed wait until there are this many, or the round ends.
 const MOST_PASSED: usize = 1024;
-/// The best so many go first, since they mostly raise the gate past some of the rest.
-const FIRST_PASSED: usize = 256;
-/// Coarse planes are asked for about this many bytes at a time.
-const ASKED_BYTES: usize = 16 << 10;
-/// Until there is a gate, entries go in batches of this many times the rows that are lacking.
-const FIRST_TIMES: usize = 7;
+/// The pages of so many rows are asked for at a time.
+const ASKED_ROWS: usize = 128;
+/// Bounds are cheap, and let rows be tested best first. So many are had before the first test.
+const WITH_BOUNDS: Pace = Pace { first_times: 7, least: 256, growth: 4 };
+const WITHOUT_BOUNDS: Pace = Pace { first_times: 2, least: 64, growth: 2 };
 const USUAL_ROWS: usize = 384;
+
+/// The entries of most promise go first, in growing batches, since each mostly raises the gate past some of the rest.
+struct Pace {
+    /// Until there is a gate, the first batch has this many times the rows that are lacking.
+    first_times: usize,
+    least: usize,
+    growth: usize,
+}
 
 /// An entry's row.
 #[derive(Clone, Copy)]
@@ -47,16 +54,19 @@ pub struct Entrant {
 
 /// Where entries came from.
 pub trait Source {
-    /// Adds the entries whose rows may reach the gate, each with the most merit that it may give. It returns false, and adds none,
-    /// unless it can bound rows' scores far sooner than it finds the rows.
+    /// Whether it can bound rows' scores far sooner than it finds the rows.
+    fn has_bounds(&self) -> bool {
+        false
+    }
+
+    /// If so: adds the entries whose rows may reach the gate, each with the most merit that it may give.
     fn bound(
         &mut self,
         _passed: &[Passed],
         _gate: f32,
         _promises: &Promises,
         _bounded: &mut Vec<(f32, Passed)>,
-    ) -> bool {
-        false
+    ) {
     }
 
     /// Adds the rows of these entries. It may leave out those that are dead or have less of a lead than `least`, or that it has given
@@ -217,11 +227,9 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
 
     /// Takes all these entries, those of most promise first.
     pub fn enter(&mut self, passed: &mut Vec<Passed>, source: &mut impl Source) -> Result<(), Stopped> {
-        let mut batch = if self.boards.lacking() > 0 {
-            FIRST_TIMES * self.boards.lacking().max(SETTLE_ROWS)
-        } else {
-            FIRST_PASSED
-        };
+        let Pace { first_times, least, growth } =
+            if source.has_bounds() { WITH_BOUNDS } else { WITHOUT_BOUNDS };
+        let mut batch = (first_times * self.boards.lacking()).max(least);
         let mut best = Vec::new();
         while 2 * passed.len() > 3 * batch {
             let pivot = near_rank(passed, batch, |own| own.lead);
@@ -231,7 +239,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             let least = self.least_lead();
             retain_passing(passed, |own| (least <= own.lead) & (own.lead < pivot));
             // In a crowd, choosing the best few again and again would be a waste.
-            batch *= 4;
+            batch *= growth;
         }
         self.enter_all(passed, source)?;
         passed.clear();
@@ -247,11 +255,12 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
 
     /// Finds the rows in the order of the source's bounds, if it has any, and only while those reach the gate.
     fn enter_by_bounds(&mut self, passed: &[Passed], source: &mut impl Source) -> Result<(), Stopped> {
-        let mut bounded = Vec::new();
-        if !source.bound(passed, self.gate(), &self.promises, &mut bounded) {
+        if !source.has_bounds() {
             self.sift(passed, source);
             return self.settle();
         }
+        let mut bounded = Vec::new();
+        source.bound(passed, self.gate(), &self.promises, &mut bounded);
         let mut batch = SETTLE_ROWS.max(self.boards.lacking() * 2);
         while !bounded.is_empty() {
             let first = if 2 * bounded.len() > 3 * batch { bounded.len() - batch } else { 0 };
@@ -279,13 +288,16 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
                 !gone[it.segment as usize].as_ref().is_some_and(|gone| gone.contains(it.row as usize))
             });
         }
-        for some in entrants.chunks((ASKED_BYTES / scorer.query.len()).max(16)) {
-            let rows = some.iter().map(|own| (segments[own.segment as usize], own.row));
+        for some in entrants.chunks(ASKED_ROWS) {
+            let row_of = |own: &Entrant| (segments[own.segment as usize], own.row);
             prefetch_all(
-                rows.clone().map(|(segment, row)| segment.scales().as_ptr().wrapping_add(row as usize)),
+                some.iter()
+                    .map(row_of)
+                    .map(|(segment, row)| segment.scales().as_ptr().wrapping_add(row as usize)),
             );
-            DenseSegment::prefetch_rows(rows, |segment| &segment.coarse);
-            for &Entrant { segment, row, lead, round } in some {
+            for &Entrant { segment, row, lead, round } in
+                DenseSegment::with_rows(some.iter(), row_of, |own| &own.coarse)
+            {
                 let own = segments[segment as usize];
                 let coarse_dot = scorer.dot(own.coarse_row(row));
                 let at_most = scorer.at_most(coarse_dot, own.scale(row));
@@ -338,9 +350,8 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let mut scored = [(batch[0], 0.0); SETTLE_ROWS];
         let mut count = 0;
         let wanted = batch.iter().rev().filter(|row| row.at_most.min(row.promise) >= gate);
-        let rows = wanted.clone().map(|own| (self.segments[own.segment as usize], own.row));
-        DenseSegment::prefetch_rows(rows, |segment| &segment.fine);
-        for hopeful in wanted {
+        let row_of = |own: &Hopeful| (self.segments[own.segment as usize], own.row);
+        for hopeful in DenseSegment::with_rows(wanted, row_of, |own| &own.fine) {
             let score = self.scorer.score(self.segments[hopeful.segment as usize], hopeful);
             scored[count] = (*hopeful, score);
             count += usize::from(score >= gate && self.is_news(hopeful, score));

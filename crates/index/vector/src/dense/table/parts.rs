@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
+use tidemark_segment::prefetch_all;
 
 use super::{Records, RowId, factor};
 use crate::{
@@ -11,8 +12,8 @@ use crate::{
     ranks::extend_passing,
 };
 
-/// Records are asked for this many entries early.
-const AHEAD: usize = 32;
+/// Records are asked for this many at a time.
+const BURST: usize = 128;
 const USUAL_PARTS: usize = 1024;
 const USUAL_ROWS: usize = 768;
 
@@ -59,13 +60,9 @@ impl<'a> Parts<'a> {
         &self.all[own.segment as usize]
     }
 
-    /// Goes through entries while it asks for the records of later ones.
     #[inline(always)]
-    fn with_records<'p>(&self, passed: &'p [Passed]) -> impl ExactSizeIterator<Item = &'p Passed> {
-        let ask_for = |own: &Passed| self.part(own).records.prefetch(own.entry);
-        let mut later = passed.iter();
-        later.by_ref().take(AHEAD).for_each(ask_for);
-        passed.iter().inspect(move |_| later.next().into_iter().for_each(ask_for))
+    fn ask_for_records(&self, passed: &[Passed]) {
+        prefetch_all(passed.iter().map(|own| self.part(own).records.address(own.entry)));
     }
 
     /// The lead that an entry has by its own factor. One that has been made infinite stays so.
@@ -80,18 +77,16 @@ impl<'a> Parts<'a> {
 }
 
 impl Source for Parts<'_> {
-    fn bound(
-        &mut self,
-        passed: &[Passed],
-        gate: f32,
-        promises: &Promises,
-        bounded: &mut Vec<(f32, Passed)>,
-    ) -> bool {
-        if !self.locator.has_bounds() {
-            return false;
+    fn has_bounds(&self) -> bool {
+        self.locator.has_bounds()
+    }
+
+    fn bound(&mut self, passed: &[Passed], gate: f32, promises: &Promises, bounded: &mut Vec<(f32, Passed)>) {
+        let mut documents = Vec::with_capacity(passed.len());
+        for some in passed.chunks(BURST) {
+            self.ask_for_records(some);
+            documents.extend(some.iter().map(|own| self.part(own).records.document(own.entry)));
         }
-        let documents =
-            Vec::from_iter(self.with_records(passed).map(|own| self.part(own).records.document(own.entry)));
         let mut bounds = Vec::new();
         self.locator.bounds(&documents, &mut bounds);
         extend_passing(
@@ -104,7 +99,6 @@ impl Source for Parts<'_> {
             own.lead = if promise < *bound { own.lead } else { f32::INFINITY };
             *bound = bound.min(promise);
         }
-        true
     }
 
     fn find_rows(&mut self, passed: &[Passed], least: f32, promises: &Promises, entrants: &mut Vec<Entrant>) {
@@ -113,7 +107,10 @@ impl Source for Parts<'_> {
             let (Part { records, round, .. }, lead) = (self.part(own), self.lead(own, promises));
             ((records.id(own.entry), lead, *round), lead >= least)
         };
-        extend_passing(&mut all, self.with_records(passed).map(read));
+        for some in passed.chunks(BURST) {
+            self.ask_for_records(some);
+            extend_passing(&mut all, some.iter().map(read));
+        }
         // A row's earlier entry mostly leaves the later nothing to add.
         all.sort_by_key(|&(.., round)| round);
         all.retain(|&(id, lead, round)| {

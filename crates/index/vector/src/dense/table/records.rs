@@ -65,13 +65,9 @@ impl<'a> Records<'a> {
         place as usize * usize::from(self.record_bytes)
     }
 
-    /// Asks for both ends of a record, since about one in eight is read across two lines.
     #[inline(always)]
-    pub fn prefetch(&self, place: u32) {
-        let start = self.bytes.as_ptr().wrapping_add(self.start(place));
-        let bytes_read = usize::from(self.record_bytes).max(size_of::<u64>());
-        tidemark_segment::prefetch(start);
-        tidemark_segment::prefetch(start.wrapping_add(bytes_read - 1));
+    pub fn address(&self, place: u32) -> *const u8 {
+        self.bytes.as_ptr().wrapping_add(self.start(place))
     }
 
     #[inline(always)]
