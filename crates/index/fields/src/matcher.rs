@@ -200,6 +200,14 @@ impl Matcher<'_> {
         self.at_most
     }
 
+    /// The terms of a column that pass.
+    pub(crate) fn terms_of(&self, field: &Field<'_>) -> Option<&[Range<usize>]> {
+        self.tests.iter().find_map(|test| match test {
+            Test::Column(test) if test.field.place == field.place => Some(&test.terms[..]),
+            _ => None,
+        })
+    }
+
     /// The costs of two ways to list the rows: testing those of the narrowest condition, and intersecting every condition's set.
     fn listing_costs(&self) -> (f32, f32) {
         let Some((first, others)) = self.tests.split_first() else { return (0.0, 0.0) };

@@ -23,7 +23,7 @@ use arc_swap::ArcSwapOption;
 use feed::Feed;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Filter};
-use tidemark_fields::{SEVERAL, Sought, Tagging};
+use tidemark_fields::{Matcher, SEVERAL, Sought, Tagging};
 use tidemark_vector::{ANY_TAG, CellTable, RowLocator, TableView, TagFilter};
 
 use crate::view::Reader;
@@ -104,18 +104,19 @@ impl Tabler {
 }
 
 impl Published {
-    /// Nothing, if the search is to read the segments. If it has conditions, `share` is that of the rows that pass them.
+    /// Nothing, if the search is to read the segments. If it has conditions, it gives the share of the rows that pass them,
+    /// and its filter's matchers.
     pub fn view<'a>(
         &'a self,
         reader: &Reader<'_>,
         filter: &Filter,
-        share: Option<f32>,
+        conditions: Option<(f32, &[Matcher<'_>])>,
         locator: &'a dyn RowLocator,
         stop: &dyn Fn() -> bool,
     ) -> Option<TableView<'a>> {
-        let step = self.step_for(reader, share.is_some())?;
-        let filter = match share {
-            Some(share) => Some(self.tag_filter(reader, filter, share, stop)?),
+        let step = self.step_for(reader, conditions.is_some())?;
+        let filter = match conditions {
+            Some(conditions) => Some(self.tag_filter(reader, filter, conditions, stop)?),
             None => None,
         };
         Some(TableView { table: &self.table, step, filter, locator })
@@ -147,12 +148,12 @@ impl Published {
         &self,
         reader: &Reader<'_>,
         filter: &Filter,
-        share: f32,
+        (share, matchers): (f32, &[Matcher<'_>]),
         stop: &dyn Fn() -> bool,
     ) -> Option<TagFilter> {
         let sought = Sought::new(filter, stop);
         let segments = || reader.keyword.snapshot.segments.iter().map(|segment| &segment.format.fields);
-        let values = [0, 1].map(|tag| self.taggings.get(tag)?.passing(&sought, segments()));
+        let values = [0, 1].map(|tag| self.taggings.get(tag)?.passing(&sought, segments().zip(matchers)));
         let shares = [0, 1].map(|tag| {
             let counts = &self.counts[tag];
             values[tag].as_ref().map_or(1.0, |values| {

@@ -66,6 +66,8 @@ impl<'a> SegmentFilters<'a> {
 pub struct Conditions<'a> {
     reader: &'a Reader<'a>,
     test: Test<'a>,
+    /// By keyword segment, if there is a filter.
+    pub matchers: &'a [Matcher<'a>],
     stop: &'a dyn Fn() -> bool,
 }
 
@@ -84,7 +86,7 @@ impl<'a> Conditions<'a> {
         stop: &'a dyn Fn() -> bool,
     ) -> Option<Self> {
         let test = required.map(|matches| Test::Words(Box::new(matches))).or(filters.map(Test::Filter))?;
-        Some(Self { reader, test, stop })
+        Some(Self { reader, test, matchers: filters.map_or(&[], |filters| &filters.matchers), stop })
     }
 
     pub fn has_words(&self) -> bool {

@@ -17,9 +17,29 @@ use crate::{
 /// A larger set would miss the cache too, and hold up the search that makes it.
 const MOST_IN_A_SET: usize = 1 << 16;
 
+/// A bit for each of some documents, which others share. Where few rows are blank, it clears most documents with no cache miss.
+#[derive(Clone, Copy, Default)]
+pub struct OrdinalBits(u128);
+
+impl OrdinalBits {
+    fn of(ordinal: Ordinal) -> u128 {
+        1 << (ordinal.0 % u128::BITS)
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    #[inline]
+    pub fn may_have(self, ordinal: Ordinal) -> bool {
+        self.0 & Self::of(ordinal) != 0
+    }
+}
+
 /// What a token segment's blank rows come to, dead ones too.
 pub struct BlankTokens {
     count: usize,
+    ordinals: OrdinalBits,
     /// Nothing, if there are too many.
     versions: Option<HashSet<(u32, Commit)>>,
 }
@@ -30,7 +50,12 @@ impl Segment<TokenSegment> {
             let rows = self.format.blank_rows();
             let count = rows.count_ones(..);
             let versions = rows.ones().map(|row| (self.ordinal(row as u32).0, self.born(row as u32)));
-            BlankTokens { count, versions: (count <= MOST_IN_A_SET).then(|| versions.collect()) }
+            let ordinals = rows.ones().fold(0, |all, row| all | OrdinalBits::of(self.ordinal(row as u32)));
+            BlankTokens {
+                count,
+                ordinals: OrdinalBits(ordinals),
+                versions: (count <= MOST_IN_A_SET).then(|| versions.collect()),
+            }
         })
     }
 
@@ -41,6 +66,12 @@ impl Segment<TokenSegment> {
 }
 
 impl Pinned<TokenSegment> {
+    /// Has every document with a blank row.
+    pub(super) fn blank_ordinals(&self) -> OrdinalBits {
+        let segments = self.snapshot.segments.iter().filter(|own| !own.format.blank_rows().is_empty());
+        OrdinalBits(segments.fold(0, |all, segment| all | segment.blank_tokens().ordinals.0))
+    }
+
     pub(super) fn is_blank(&self, ordinal: Ordinal, born: Commit) -> bool {
         let segments = &self.snapshot.segments;
         let Some((_, segment)) = segment::covering(segments, born) else { return false };

@@ -6,21 +6,23 @@
 use tidemark_core::{Commit, Index, PerIndex, View};
 use tidemark_requests::Gather;
 
-use super::Reader;
+use super::{Reader, blanks::OrdinalBits};
 use crate::table::{Ordinal, Sighting, Version};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Needs {
     /// Only the newest revision will do.
     pub same_revision: bool,
     /// Blank token vectors will not do, as they would score zero. It is not set if the index has none.
     pub real_tokens: bool,
+    /// Has the documents that this may rule out.
+    pub blanks: OrdinalBits,
 }
 
 impl Reader<'_> {
     pub(super) fn needs(&self, request: &Gather) -> Needs {
-        let has_blanks = self.token.snapshot.segments.iter().any(|own| !own.format.blank_rows().is_empty());
-        Needs { same_revision: request.same_revision, real_tokens: request.tokens.is_some() && has_blanks }
+        let blanks = request.tokens.as_ref().map(|_| self.token.blank_ordinals()).unwrap_or_default();
+        Needs { same_revision: request.same_revision, real_tokens: !blanks.is_empty(), blanks }
     }
 
     /// The births of those of a document's versions in `view` that will do.
@@ -43,7 +45,7 @@ impl Reader<'_> {
             let newest = revisions.values().max().copied().flatten();
             born = PerIndex::from_fn(|index| born[index].filter(|_| revisions[index] == newest));
         }
-        if needs.real_tokens {
+        if needs.blanks.may_have(ordinal) {
             born.token = born.token.filter(|&born| !self.token.is_blank(ordinal, born));
         }
         born

@@ -290,7 +290,7 @@ impl Reader<'_> {
     pub fn standing(&self, ordinal: Ordinal, same_revision: bool) -> Option<(DocKey, PerIndex<bool>)> {
         let document = self.documents.table.sight(ordinal, &self.view);
         document.born.keyword.filter(|&born| !self.is_walled(ordinal, Some(born)))?;
-        let needs = Needs { same_revision, real_tokens: false };
+        let needs = Needs { same_revision, ..Needs::default() };
         Some((document.key, self.usable(ordinal, &document, &self.view, needs).map(Option::is_none)))
     }
 
