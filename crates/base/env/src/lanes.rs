@@ -23,12 +23,10 @@ pub enum Lane {
     CatchUp,
     /// Merging one index's segments.
     Compact(Index),
-    /// Training and scrubbing, a little behind searches.
+    /// Training and scrubbing.
     Background,
-    /// Upkeep that has fallen behind, a little ahead of searches: see [`Lane::for_backlog`].
-    Overdue,
-    /// Upkeep that has fallen far behind, well ahead of searches.
-    Urgent,
+    /// Applying a step that moves or settles dense rows. Its sender has paced it, so it has no cap.
+    Move,
     /// Reading and syncing one index's files.
     Io(Index),
     /// Raft's log and the node's small state files. Bulk data never goes here.
@@ -38,26 +36,10 @@ pub enum Lane {
 impl Lane {
     pub(crate) const LOWEST_NICE: i32 = 10;
 
-    /// The lane for the next job of some upkeep that usually runs on this one.
-    ///
-    /// Upkeep that makes searches cheaper outranks them once it falls behind. Otherwise dear searches would starve the
-    /// only work that can relieve them. Its `backlog` is the work that waits, as a multiple of what a healthy replica
-    /// may have waiting. Above 1, a job gets three fifths of a core that it shares with a search, and above 2 it gets
-    /// three quarters. Searches then queue and are shed, while writes keep their priority.
-    ///
-    /// The job changes threads because only a privileged process may raise a thread's priority again.
-    pub fn for_backlog(self, backlog: f64) -> Self {
-        match backlog {
-            ..=1.0 => self,
-            ..=2.0 => Self::Overdue,
-            _ => Self::Urgent,
-        }
-    }
-
     pub fn all() -> impl Iterator<Item = Self> {
         let per_index = Index::ALL
             .map(|index| [Self::Apply(index), Self::Encode(index), Self::Compact(index), Self::Io(index)]);
-        [Self::Search, Self::Heavy, Self::CatchUp, Self::Background, Self::Overdue, Self::Urgent, Self::Raft]
+        [Self::Search, Self::Heavy, Self::CatchUp, Self::Background, Self::Move, Self::Raft]
             .into_iter()
             .chain(per_index.into_iter().flatten())
     }
@@ -66,11 +48,12 @@ impl Lane {
         match self {
             Self::Search => cores,
             Self::Heavy | Self::Apply(_) | Self::CatchUp => cores.div_ceil(2),
-            Self::Encode(_) | Self::Compact(_) => cores.div_ceil(4),
-            // Training a codebook must not hold up the settling of strays.
-            Self::Background => cores.div_ceil(4).max(2),
-            // A shard has five merges, the trainer, the settler and a move, and none should wait for another.
-            Self::Overdue | Self::Urgent => 8,
+            Self::Encode(_) => cores.div_ceil(4),
+            // New files are merged beside a large merge.
+            Self::Compact(_) => cores.div_ceil(4).max(2),
+            // The trainer, the settler and the scrubber must not wait for one another.
+            Self::Background => cores.div_ceil(4).max(3),
+            Self::Move => 1,
             // These mostly wait for the disk. Raft has four groups, and a thread to spare for each.
             Self::Io(_) | Self::Raft => 8,
         }
@@ -79,8 +62,7 @@ impl Lane {
     /// Each step gives a thread a fifth less CPU when cores are short. The network's threads stay at 0.
     pub(crate) fn nice(self) -> i32 {
         match self {
-            Self::Raft | Self::Io(_) | Self::Apply(_) | Self::Urgent => 0,
-            Self::Overdue => 3,
+            Self::Raft | Self::Io(_) | Self::Apply(_) | Self::Move => 0,
             Self::Search | Self::Encode(_) => 5,
             Self::Heavy | Self::CatchUp | Self::Compact(_) => Self::LOWEST_NICE,
             Self::Background => 7,
@@ -98,8 +80,7 @@ impl fmt::Display for Lane {
             Self::CatchUp => f.write_str("catch-up"),
             Self::Compact(index) => write!(f, "compact-{index}"),
             Self::Background => f.write_str("background"),
-            Self::Overdue => f.write_str("overdue"),
-            Self::Urgent => f.write_str("urgent"),
+            Self::Move => f.write_str("move"),
             Self::Io(index) => write!(f, "io-{index}"),
             Self::Raft => f.write_str("raft"),
         }

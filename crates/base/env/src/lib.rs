@@ -43,6 +43,7 @@ pub use scheduler::{
     lines::Kind,
     memory::note_allocated,
     threads::release_memory_by,
+    upkeep::{URGENT_BACKLOG, give_way},
 };
 pub use slow::warn_if_slow;
 pub use speed::Speed;

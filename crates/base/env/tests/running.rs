@@ -7,7 +7,7 @@ use std::{
 
 use futures::FutureExt;
 use tidemark_core::Index;
-use tidemark_env::{Env, Lane, MemoryDisk, Testbed};
+use tidemark_env::{Env, Lane, MemoryDisk, Testbed, URGENT_BACKLOG};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{Instant, sleep, timeout},
@@ -90,18 +90,48 @@ async fn applying_rests_after_a_job_during_which_searches_queued() {
     assert!(env.run(APPLY, Instant::now).await - first_began >= Duration::from_millis(390));
 }
 
-#[cfg(target_os = "linux")]
 #[tokio::test]
-async fn upkeep_outranks_searches_by_its_backlog_and_gives_way_again() {
+async fn upkeep_stands_while_searches_queue_and_yet_has_its_turn() {
     let env = one_core();
-    let nice = |lane| env.run(lane, || rustix::process::getpriority_process(None).unwrap());
-    let (search, apply) = (nice(Lane::Search).await, nice(APPLY).await);
-    for usual in [Lane::Background, Lane::Compact(Index::Dense)] {
-        let at = |backlog| nice(usual.for_backlog(backlog));
-        let (calm, behind, far_behind) = (at(1.0).await, at(1.5).await, at(9.0).await);
-        assert!(calm > search && search > behind && behind > far_behind && far_behind >= apply);
-        assert_eq!(at(0.0).await, calm);
-    }
+    let _searches = [(); 3].map(|()| hold_a_core(&env));
+    sleep(Duration::from_millis(20)).await;
+    let own = env.clone();
+    let job = move || {
+        let began = Instant::now();
+        own.as_upkeep(0.0, || {
+            std::thread::sleep(Duration::from_millis(2));
+            tidemark_env::give_way();
+        });
+        began.elapsed()
+    };
+    // A tenth of a core is a turn of 20 ms after 180.
+    assert!(env.run(Lane::Compact(Index::Dense), job).await >= Duration::from_millis(180));
+}
+
+#[tokio::test]
+async fn urgent_upkeep_takes_a_core_from_the_searches_and_gives_it_back() {
+    let env = one_core();
+    let searches = [(); 3].map(|()| hold_a_core(&env));
+    sleep(Duration::from_millis(20)).await;
+    let own = env.clone();
+    let job = move || {
+        own.as_upkeep(URGENT_BACKLOG, || {
+            std::thread::sleep(Duration::from_millis(2));
+            let asked = Instant::now();
+            tidemark_env::give_way();
+            asked
+        })
+    };
+    let lent = env.run(Lane::Background, job).await;
+    drop(searches);
+    let mut next = Box::pin(env.run(Lane::Search, Instant::now));
+    let began = loop {
+        env.load(Lane::Search);
+        if let Ok(began) = timeout(Duration::from_millis(5), &mut next).await {
+            break began;
+        }
+    };
+    assert!(began - lent >= Duration::from_millis(20));
 }
 
 #[tokio::test(start_paused = true)]

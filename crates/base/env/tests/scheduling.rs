@@ -180,7 +180,7 @@ async fn parked_threads_give_up_their_free_memory_only_when_they_are_many() {
             })
         };
         let batch = Batch::default();
-        env.schedule_all(&batch, Kind::Search, far_off(), (0..jobs as u16).map(job));
+        env.schedule_all(&batch, Kind::Lookup, far_off(), (0..jobs as u16).map(job));
         until(|| reports.lock().len() == jobs).await;
         assert_eq!(*reports.lock(), vec![is_expected; jobs]);
     }

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidemark_core::{Commit, Index, SLOTS};
-use tidemark_env::Lane;
+use tidemark_env::{Lane, give_way};
 use tidemark_log::Submission;
 use tidemark_vector::{Assignment, Brake, Corpus, Directive, Policy, Settler, Trainer};
 use tokio::time::{Instant, sleep, timeout};
@@ -87,11 +87,17 @@ async fn direct(shard: &Shard, replica: &Replica, mut policy: impl Policy + Send
         // The step stops if this future is dropped.
         let waiting = Arc::new(());
         let (store, waiter, now) = (replica.store.clone(), Arc::downgrade(&waiting), started.elapsed());
-        let lane;
-        (lane, policy) = lane_for(shard, replica, policy).await;
-        let step = move || (policy.decide(&*store, now, &|| waiter.strong_count() == 0), policy);
-        let directive;
-        (directive, policy) = shard.meter.run(lane, Work::Train, step).await;
+        let env = shard.env.clone();
+        let step = move || {
+            let stop = || {
+                give_way();
+                waiter.strong_count() == 0
+            };
+            let backlog = policy.backlog(&*store);
+            (env.as_upkeep(backlog, || policy.decide(&*store, now, &stop)), backlog, policy)
+        };
+        let (directive, backlog);
+        (directive, backlog, policy) = shard.meter.run(Lane::Background, Work::Train, step).await;
         if let Err(error) = replica.store.ensure_sound() {
             return error.into();
         }
@@ -103,7 +109,7 @@ async fn direct(shard: &Shard, replica: &Replica, mut policy: impl Policy + Send
         let is_tolerance = matches!(directive, Directive::Tolerate { .. });
         // If the index is not growing, the last step itself made the lag, and more at once would hold up writes.
         let is_loading = replica.store.is_behind() && documents > documents_before + documents_before / 200;
-        let sends_ahead = lane != Lane::Background && is_loading;
+        let sends_ahead = backlog > 1.0 && is_loading;
         let Some(mut commit) = send(shard, directive).await else {
             sleep(PAUSE).await;
             continue;
@@ -113,7 +119,7 @@ async fn direct(shard: &Shard, replica: &Replica, mut policy: impl Policy + Send
         }
         // The trainer can decide its next step without a new tolerance in place.
         if !is_tolerance {
-            rest_after(replica, commit).await;
+            rest_after(shard, replica, commit, backlog).await;
         }
     }
 }
@@ -136,13 +142,6 @@ async fn send_follow_ups(
     last
 }
 
-/// The lane that a policy's backlog calls for. Counting that may read files, so it does not wait among the upkeep.
-async fn lane_for<P: Policy + Send + 'static>(shard: &Shard, replica: &Replica, policy: P) -> (Lane, P) {
-    let store = replica.store.clone();
-    let choose = move || (Lane::Background.for_backlog(policy.backlog(&*store)), policy);
-    shard.meter.run(Lane::Io(Index::Dense), Work::Train, choose).await
-}
-
 /// Returns the directive's commit, if it was saved.
 async fn send(shard: &Shard, directive: Directive) -> Option<Commit> {
     match directive {
@@ -161,10 +160,14 @@ async fn send(shard: &Shard, directive: Directive) -> Option<Commit> {
 }
 
 /// Waits until this replica has applied a commit, and as long again, which leaves each shard time for any writes.
-async fn rest_after(replica: &Replica, commit: Commit) {
+///
+/// Every replica takes a step at the same commit, and can't stand inside it. So the steps give way here, for all of them.
+async fn rest_after(shard: &Shard, replica: &Replica, commit: Commit, backlog: f64) {
     let saved = Instant::now();
     replica.until(|state| state.applied.dense >= commit).await;
     if !replica.state().awaits_cells {
-        sleep(saved.elapsed().min(LONGEST_REST)).await;
+        let step = saved.elapsed().min(LONGEST_REST);
+        sleep(step).await;
+        shard.env.give_way_after(step, backlog).await;
     }
 }

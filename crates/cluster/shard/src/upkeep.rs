@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_core::{Commit, Index, Partition};
-use tidemark_env::Lane;
+use tidemark_env::{Lane, URGENT_BACKLOG};
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_wire::map::{Member, NodeState, Report};
 use tokio::time::{Instant, sleep};
@@ -62,17 +62,16 @@ async fn rewritable_bytes(shard: &Shard) -> u64 {
 }
 
 pub(crate) async fn compact(shard: &Shard, replica: &Replica, index: Index, tier: Tier) -> Ended {
-    let mut lane = Lane::Compact(index);
     loop {
-        let job = move |store: &Store| Ok((store.maintain(index, tier)?, store.merge_backlog(index)?));
-        match attempt(shard, replica, lane, Work::Compact(index), job).await {
-            Ok(Some((may_go_on, backlog))) => {
-                lane = Lane::Compact(index).for_backlog(backlog);
-                if !may_go_on {
-                    sleep(5 * POLL).await;
-                }
-            }
-            Ok(None) => sleep(5 * POLL).await,
+        // Merges are what frees the disk, so they wait for nothing once puts are refused for lack of room.
+        let least_backlog = if Allowance::of(replica).lacking_bytes > 0 { URGENT_BACKLOG } else { 0.0 };
+        let env = shard.env.clone();
+        let job = move |store: &Store| {
+            env.as_upkeep(store.merge_backlog(index)?.max(least_backlog), || store.maintain(index, tier))
+        };
+        match attempt(shard, replica, Lane::Compact(index), Work::Compact(index), job).await {
+            Ok(Some(true)) => {}
+            Ok(Some(false) | None) => sleep(5 * POLL).await,
             Err(ended) => return ended,
         }
     }

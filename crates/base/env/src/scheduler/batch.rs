@@ -21,7 +21,7 @@ use super::{
 };
 
 /// A job that would wait longer is refused. Its search could hardly be answered within 200 ms.
-const LONGEST_WAIT: Duration = Duration::from_millis(160);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_millis(160);
 
 /// Why a job has no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

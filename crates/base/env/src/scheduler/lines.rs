@@ -134,6 +134,10 @@ impl<Job> Lines<Job> {
         Some(firsts.min_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)))?.2)
     }
 
+    pub fn next_kind(&self, stake: Stake) -> Option<Kind> {
+        Some(self.waiting.get(&stake)?.next()?.0)
+    }
+
     /// A caller's next job, with the time of its arrival.
     pub fn pop(&mut self, stake: Stake) -> Option<(Kind, Instant, Job)> {
         let (kind, _) = self.waiting.get(&stake)?.next()?;

@@ -5,7 +5,7 @@
 //! `stop` callback, keeping its thread and its work so far, while its core goes to a job that has had less.
 //!
 //! [`queue`] decides who is next, and [`lines`] which of the new jobs. [`threads`] hands the cores over,
-//! [`memory`] bounds what parked jobs keep, and [`batch`] is the caller's side.
+//! [`memory`] bounds what parked jobs keep, and [`batch`] is the caller's side. [`upkeep`] has the rule for merges and training.
 
 pub(crate) mod batch;
 pub(crate) mod lines;
@@ -13,3 +13,4 @@ pub(crate) mod memory;
 pub(crate) mod queue;
 pub(crate) mod simulated;
 pub(crate) mod threads;
+pub(crate) mod upkeep;

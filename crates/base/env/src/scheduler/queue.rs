@@ -1,10 +1,17 @@
 //! Decides which job has a core next. It has no threads and reads no clock.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use tidemark_core::Stake;
 
-use super::lines::{Kind, Lines};
+use super::{
+    batch::LONGEST_WAIT,
+    lines::{Kind, Lines},
+    upkeep,
+};
 use crate::lanes::LaneLoad;
 
 /// How long a job keeps its core while others wait, for each core of the node. So sixteen slow searches that arrive
@@ -18,6 +25,19 @@ const LONGEST_TURN: Duration = Duration::from_millis(10);
 const LEAST_PARKED_WEIGHT: f64 = 0.25;
 /// While both wait, this many parked jobs have as much time as the new ones. See [`Queue::parked_weight`].
 const EVEN_WITH_NEW: f64 = 32.0;
+/// So many parked jobs are more than clients that wait for their answers usually make. They show an overload of dear searches.
+const SWAMPING: usize = 32;
+/// A caller's next search then does not start beside this many parked ones of its own, or half as many as there are cores.
+const FEWEST_PARKED: usize = 4;
+/// Shedding hides the overload from then on. So after a while that limit rises, by one in each step, until it is gone.
+const SWAMPED_FOR: Duration = Duration::from_secs(10);
+const RISING_STEP: Duration = Duration::from_millis(100);
+/// If this many are parked by then, the overload goes on.
+const STILL_SWAMPING: usize = 24;
+/// And those end in order. One that has had this long may never end, so it no longer counts, and goes last.
+const SERVED_IN_ORDER: Duration = Duration::from_millis(500);
+/// About how many of the latest first turns make up the mean of what follows one.
+const REMEMBERED_JOBS: f64 = 64.0;
 /// One in so many of the parked jobs' turns goes to the oldest, so that the longest job ends too. It is few, since
 /// a client that gets a slow answer sends another at once.
 const TURNS_PER_OLDEST: u64 = 20;
@@ -33,6 +53,8 @@ const WORTH_A_THREAD: Duration = Duration::from_micros(500);
 const CROWDED_WAIT: Duration = Duration::from_millis(15);
 /// The cores count as short for this long afterwards, since a queue that has just emptied will soon fill again.
 const CROWDED_FOR: Duration = Duration::from_secs(1);
+/// The most of the cores that upkeep takes from searches that queue.
+const MOST_FOR_UPKEEP: f64 = 0.5;
 /// Stands for a caller that has sent nothing yet.
 const NEWCOMER: Stake = Stake { caller: u64::MAX, ..Stake::CLUSTER };
 
@@ -76,10 +98,18 @@ pub(crate) struct Queue<New, Parked> {
     /// The seconds of a core that parked jobs may have ahead of any new ones, and beyond that, ahead of the new ones
     /// of callers that have had as much as theirs.
     parked_credits: [f64; 2],
+    /// When [`SWAMPING`] jobs were last parked.
+    swamped_at: Option<Instant>,
+    /// Fading sums of the jobs that were parked, and of the seconds of their later turns.
+    later: (f64, f64),
     /// The length of all the turns that have ended.
     busy: Duration,
     /// When a turn last began after more than [`CROWDED_WAIT`].
     crowded_at: Option<Instant>,
+    /// When each of upkeep's turns ends, the soonest first.
+    loans: VecDeque<Instant>,
+    /// When its turns so far will be within its part of the cores.
+    loans_paid_at: Option<Instant>,
 }
 
 impl<New, Parked> Queue<New, Parked> {
@@ -95,8 +125,12 @@ impl<New, Parked> Queue<New, Parked> {
             started: 0,
             parked_turns: 0,
             parked_credits: [0.0; 2],
+            swamped_at: None,
+            later: (0.0, 0.0),
             busy: Duration::ZERO,
             crowded_at: None,
+            loans: VecDeque::new(),
+            loans_paid_at: None,
         }
     }
 
@@ -131,6 +165,34 @@ impl<New, Parked> Queue<New, Parked> {
         (0..self.parked.len()).filter(counts)
     }
 
+    /// How many jobs a caller may have parked, under an overload of dear searches. A pile of those would share the cores
+    /// until most had run out of time, with their work half done.
+    fn most_parked(&self, now: Instant) -> Option<usize> {
+        let risen =
+            (now - self.swamped_at?).saturating_sub(SWAMPED_FOR).div_duration_f64(RISING_STEP) as usize;
+        (risen < SWAMPING).then(|| FEWEST_PARKED.max(self.cores / 2) + risen)
+    }
+
+    /// How many of a caller's parked jobs, or of anybody's, must end before its next search starts.
+    fn parked_ahead(&self, stake: Option<Stake>, now: Instant) -> usize {
+        let Some(most) = self.most_parked(now) else { return 0 };
+        let counts = |turn: &Turn| turn.served < SERVED_IN_ORDER && stake.is_none_or(|it| it == turn.stake);
+        (self.parked.iter().filter(|(turn, _)| counts(turn)).count() + 1).saturating_sub(most)
+    }
+
+    /// How long it takes until this much work in first turns is done, and a further job may start.
+    fn wait_for(&self, work: Duration, stake: Option<Stake>, now: Instant) -> Duration {
+        let ahead = self.parked_ahead(stake, now);
+        if ahead == 0 {
+            return self.time_for(work, stake);
+        }
+        let ((parked, seconds), first_turn) = (self.later, self.lines.mean_turn(Kind::Search));
+        let to_come = work.div_duration_f64(first_turn) / REMEMBERED_JOBS + ahead as f64 / parked.max(1.0);
+        let of_parked = Duration::from_secs_f64(seconds * to_come) / self.cores as u32;
+        // Gateways work out a caller's wait as a part of the whole, so that must not leap to many times what sheds them all.
+        (work / self.cores as u32 + of_parked).min(LONGEST_WAIT + self.turn)
+    }
+
     /// How long new jobs take to get through this much work.
     fn time_for(&self, work: Duration, stake: Option<Stake>) -> Duration {
         let for_parked = if self.parked.is_empty() { 0.0 } else { self.parked_weight(stake) };
@@ -140,13 +202,18 @@ impl<New, Parked> Queue<New, Parked> {
     /// How long a new search would wait for its first turn, behind all the others. The work ahead of it shows a burst
     /// at once, and the age of the first in line shows cores that have stopped.
     fn wait(&self, now: Instant) -> Duration {
-        self.time_for(self.lines.work(), None).max(now - self.lines.first_arrival().unwrap_or(now))
+        self.wait_for(self.lines.work(), None, now).max(now - self.lines.first_arrival().unwrap_or(now))
     }
 
     /// The same for one caller's job, which goes ahead of those of callers that have had more.
     pub fn wait_of(&self, stake: Stake, kind: Kind, now: Instant) -> Duration {
         let (work, oldest) = self.lines.ahead_of(stake, kind);
-        self.time_for(work, Some(stake)).max(now - oldest.unwrap_or(now))
+        // A look-up adds little to the pile, so it does not wait for that to shrink.
+        let wait = match kind {
+            Kind::Lookup => self.time_for(work, Some(stake)),
+            Kind::Search => self.wait_for(work, Some(stake), now),
+        };
+        wait.max(now - oldest.unwrap_or(now))
     }
 
     pub fn load(&self, now: Instant) -> LaneLoad {
@@ -176,12 +243,31 @@ impl<New, Parked> Queue<New, Parked> {
         self.running.len() + self.waiting() < self.cores
     }
 
+    /// Leaves the next core that falls free to upkeep, for one of its turns. False, if that has had its part of the cores.
+    pub fn lend_core(&mut self, now: Instant) -> bool {
+        let start = self.loans_paid_at.map_or(now, |it| it.max(now));
+        let may_lend = start < now + upkeep::TURN;
+        if may_lend {
+            self.loans_paid_at = Some(start + upkeep::TURN.div_f64(MOST_FOR_UPKEEP * self.cores as f64));
+            self.loans.push_back(now + upkeep::TURN);
+        }
+        may_lend
+    }
+
+    pub fn has_lapsed_loan(&self, now: Instant) -> bool {
+        self.loans.front().is_some_and(|&end| end <= now)
+    }
+
     /// Begins the next turn, if a core is free and a job waits.
     pub fn next(&mut self, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
-        if self.cores_in_use(now) >= self.cores || self.running.len() >= 2 * self.cores {
+        while self.loans.pop_front_if(|end| *end <= now).is_some() {}
+        if self.cores_in_use(now) + self.loans.len() >= self.cores || self.running.len() >= 2 * self.cores {
             return None;
         }
         let Some(stake) = self.lines.first() else { return self.next_parked(None, now) };
+        if self.lines.next_kind(stake) == Some(Kind::Search) && self.parked_ahead(Some(stake), now) > 0 {
+            return self.next_parked(Some(stake), now);
+        }
         for (credit, of) in [None, Some(stake)].into_iter().enumerate() {
             if self.parked_credits[credit] > 0.0 && self.parked_for(of).next().is_some() {
                 self.parked_credits[credit] -= self.turn.as_secs_f64();
@@ -213,10 +299,18 @@ impl<New, Parked> Queue<New, Parked> {
     fn next_parked(&mut self, of: Option<Stake>, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
         let number = self.parked_turns + 1;
         // The least served goes first. Within a factor of two it is the older, so that equals end one by one.
+        let is_swamped = self.most_parked(now).is_some();
         let rank = |turn: &Turn| {
-            let goes_by_age =
-                number.is_multiple_of(TURNS_PER_OLDEST) || number % 2 == 1 && now - turn.arrived < IN_TIME;
-            ((!goes_by_age).then(|| turn.served.as_micros().checked_ilog2()), turn.job)
+            if number.is_multiple_of(TURNS_PER_OLDEST) {
+                return (None, turn.job);
+            }
+            // A caller that has several parked is the overload's cause, and none of its jobs will be in time.
+            let is_in_order = is_swamped
+                && turn.served < SERVED_IN_ORDER
+                && self.parked.iter().filter(|(other, _)| other.stake == turn.stake).nth(2).is_some();
+            let is_rescued = !is_in_order && number % 2 == 1 && now - turn.arrived < IN_TIME;
+            let served = if is_in_order { self.turn * 4 } else { turn.served };
+            ((!is_rescued).then(|| served.as_micros().checked_ilog2()), turn.job)
         };
         let place = self.parked_for(of).min_by_key(|&place| rank(&self.parked[place].0))?;
         self.parked_turns = number;
@@ -248,6 +342,16 @@ impl<New, Parked> Queue<New, Parked> {
             if self.parked.is_empty() {
                 self.parked_credits[1] = 0.0;
             }
+            if turn.kind == Kind::Search {
+                let kept = 1.0 - 1.0 / REMEMBERED_JOBS;
+                self.later = (self.later.0 * kept + f64::from(parked.is_some()), self.later.1 * kept);
+            }
+            let swamping = if self.most_parked(now).is_some() { STILL_SWAMPING } else { SWAMPING };
+            if parked.is_some() && self.parked.len() + 1 >= swamping.max(self.cores) {
+                self.swamped_at = Some(now);
+            }
+        } else {
+            self.later.1 += length.as_secs_f64();
         }
         self.parked
             .extend(parked.map(|job| (Turn { served: turn.served + length, began: now, ..turn }, job)));
@@ -255,7 +359,7 @@ impl<New, Parked> Queue<New, Parked> {
 
     /// Whether no job is getting anywhere. They may all be waiting for a lock that a parked job holds.
     pub fn is_stalled(&self, now: Instant) -> bool {
-        self.cores_in_use(now) == 0
+        self.cores_in_use(now) == 0 && self.loans.back().is_none_or(|&end| end <= now)
     }
 
     /// Gives a turn to the job that was parked after `last`, free core or not. Nothing, if it has one already.
@@ -361,6 +465,27 @@ mod tests {
             machine.run(2);
         }
         assert!(machine.queue.wait(machine.now) > IN_TIME && machine.queue.parked() < 50);
+    }
+
+    #[test]
+    fn an_overload_of_dear_jobs_parks_few_and_is_forgotten_when_it_has_passed() {
+        let (mut machine, mut most_parked) = (Machine::new(), 0);
+        for turn in 0..20_000 {
+            if machine.queue.wait_of(Stake::CLUSTER, Kind::Search, machine.now) < 100 * MS {
+                machine.add(Kind::Search, 'D', 60);
+            }
+            machine.run(1);
+            most_parked = most_parked.max(if turn > 1000 { machine.queue.parked() } else { 0 });
+        }
+        assert_eq!(most_parked, STILL_SWAMPING);
+        let add_for_sixteen_clients = |machine: &mut Machine| {
+            (machine.queue.waiting()..16).for_each(|_| machine.add(Kind::Search, 'D', 60))
+        };
+        for _ in 0..5000 {
+            add_for_sixteen_clients(&mut machine);
+            machine.run(1);
+        }
+        assert!(machine.queue.wait(machine.now) < 10 * MS);
     }
 
     #[test]
@@ -470,6 +595,22 @@ mod tests {
         (0..1000).for_each(|_| machine.add_for(late, Kind::Search, 'l', 1));
         machine.add_for(early, Kind::Search, 'e', 1);
         assert!(machine.run(230).contains('e'));
+    }
+
+    #[test]
+    fn upkeep_takes_half_of_the_cores_at_most() {
+        for cores in [1, 2, 8] {
+            let (mut queue, began, mut searched) = (Queue::<(), ()>::new(cores), Instant::now(), 0);
+            for now in (0..1000).map(|millis| began + MS * millis) {
+                while queue.lend_core(now) {}
+                (0..cores).for_each(|_| queue.push(Stake::CLUSTER, Kind::Search, (), now));
+                for (turn, _) in Vec::from_iter(std::iter::from_fn(|| queue.next(now))) {
+                    queue.end(turn, None, now + MS);
+                    searched += 1;
+                }
+            }
+            assert!((470..520).contains(&(searched / cores)), "{searched} on {cores}");
+        }
     }
 
     #[test]

@@ -31,8 +31,9 @@ use crate::{
 const MAX_PARKED: usize = 256;
 /// How often a parked job looks whether it is still wanted, and whether the others have stalled.
 const PARKED_POLL: Duration = Duration::from_millis(50);
-/// A thread that has had no job for this long ends, which frees the megabytes that the allocator keeps for it.
-const IDLE_LIMIT: Duration = Duration::from_secs(2);
+/// A thread that has had no job for this long ends, which frees the megabytes that the allocator keeps for it. A new one
+/// must fault those in again, so this is well over the time between two rushes.
+const IDLE_LIMIT: Duration = Duration::from_secs(20);
 /// The allocator keeps megabytes for each thread. A thread gives them up before it sleeps, if this many others sleep already.
 /// So a rush costs that memory only for the threads that run. It is more than sleep under a load that a node keeps up with.
 const MOST_SLEEPERS_WITH_MEMORY: usize = 32;
@@ -99,8 +100,19 @@ impl Scheduler {
         self.dispatch(state);
     }
 
-    pub fn load(&self) -> LaneLoad {
-        self.state.lock().queue.load(Instant::now())
+    pub fn load(self: &Arc<Self>) -> LaneLoad {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let load = state.queue.load(now);
+        // Nothing else wakes a search when upkeep's turn has run out.
+        if state.queue.has_lapsed_loan(now) {
+            self.dispatch(state);
+        }
+        load
+    }
+
+    /// Keeps searches off one core for a turn of upkeep, unless upkeep has had its part of the cores.
+    pub fn lend_core(&self) -> bool {
+        self.state.lock().queue.lend_core(Instant::now())
     }
 
     pub fn wait_of(&self, stake: Stake) -> Duration {

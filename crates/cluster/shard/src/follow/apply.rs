@@ -105,7 +105,8 @@ impl Applier<'_> {
             return usual;
         }
         let dims = self.shard.map().settings.dense_dims.into();
-        usual.for_backlog(self.run(Lane::Io(self.index), move |store| filing_backlog(store, dims)).await)
+        let backlog = self.run(Lane::Io(self.index), move |store| filing_backlog(store, dims)).await;
+        if backlog > 1.0 { Lane::Move } else { usual }
     }
 
     async fn until_there_is_room(&self) {

@@ -113,6 +113,9 @@ pub struct PageWriter<'a> {
 impl<'a> PageWriter<'a> {
     const PAGE_BYTES: usize = 2 << 20;
 
+    /// A merge writes this much in under a millisecond, and then looks whether searches need its core.
+    const UNBROKEN_BYTES: usize = 64 << 10;
+
     /// What a file that is not to stay cached may take of the cache.
     const PASSING_BYTES: u64 = 32 << 20;
 
@@ -123,6 +126,9 @@ impl<'a> PageWriter<'a> {
 
 impl Write for PageWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.page.len() % Self::UNBROKEN_BYTES + bytes.len() >= Self::UNBROKEN_BYTES {
+            tidemark_env::give_way();
+        }
         if self.page.len() == Self::PAGE_BYTES {
             self.flush()?;
         }

@@ -52,6 +52,8 @@ struct Outcome {
     missed: usize,
     /// Answered after 200 ms.
     late: usize,
+    /// Missed, and not at once.
+    timed_out: usize,
     p99_ms: u128,
 }
 
@@ -68,14 +70,15 @@ async fn offer(caller: &Caller, gateways: &[Client], load: f64, during: Range<u6
         let query = SearchRequest { text, limit: Some(1), candidates: Some(1), ..SearchRequest::default() };
         let (began, caller) = (Instant::now(), caller.clone());
         let answer = gateway.call(|gateway| async move { gateway.search(&caller, query).await }).await;
-        answer.ok().map(|_| began.elapsed())
+        answer.map(|_| began.elapsed()).map_err(|_| began.elapsed())
     });
     let all = join_all(searches).await;
     let mut took = Vec::from_iter(all.iter().flatten());
     took.sort_unstable();
     let p99_ms = took.get(took.len() * 99 / 100).map_or(0, |it| it.as_millis());
     let late = took.iter().filter(|it| it.as_millis() >= 200).count();
-    let outcome = Outcome { answered: took.len(), missed: all.len() - took.len(), late, p99_ms };
+    let timed_out = all.iter().filter(|it| it.is_err_and(|took| took > seconds(1))).count();
+    let outcome = Outcome { answered: took.len(), missed: all.len() - took.len(), late, timed_out, p99_ms };
     eprintln!("{load} of the capacity, in {during:?}: {outcome:?}");
     outcome
 }
@@ -111,6 +114,17 @@ fn a_few_dear_searches_count_by_their_time() {
         assert!(usual.missed == 0 && usual.p99_ms < 200, "{usual:?}");
         assert!(dear.missed > 0 && dear.answered > 0, "{dear:?}");
     });
+}
+
+#[test]
+fn an_overload_of_dear_searches_is_mostly_refused_at_once_and_wastes_little_work() {
+    for (seed, overload) in [(1, 1.3), (2, 2.0), (3, 6.0)] {
+        block_on(async {
+            let (_cluster, gateways) = cluster(2).await;
+            let dear = offer(&caller("dear", DEAR), &gateways, overload / 20.0, 0..30, seed).await;
+            assert!(20.0 * part(&dear, 30) > 0.8 && dear.timed_out * 8 < dear.answered, "{dear:?}");
+        });
+    }
 }
 
 #[test]
