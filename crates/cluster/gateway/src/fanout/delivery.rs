@@ -26,6 +26,7 @@ use super::{
     replica::{Replica, Replicas, Standing},
     rotation::commits_behind,
     shards::Shards,
+    survey::shortest_wait,
 };
 
 /// Over twice the time between a working shard's slices. A search can lose this much and still end within 200 ms.
@@ -36,6 +37,8 @@ const LATE: Duration = Duration::from_millis(25);
 const SLOWER: u32 = 2;
 /// Delays that differ by less than this are equal, so that gateways with the same figures choose differently.
 const DELAY_NOISE: Duration = Duration::from_millis(2);
+/// A convoy's later rounds find some caches warm on its first replica, and leave that only for one that is this much sooner.
+const WARMTH: Duration = Duration::from_millis(10);
 
 /// One call to one partition.
 pub struct Errand {
@@ -147,7 +150,7 @@ pub struct Delivery {
     replicas: Arc<Replicas>,
     /// The wave's pace. An answer waits that long at most to share a message.
     pace: Duration,
-    /// For each partition, the replica chosen for the first round. Later rounds find its caches warm.
+    /// For each partition, the replica chosen for the last round.
     usual: Vec<Option<usize>>,
     /// By number; `None` once settled.
     calls: Vec<Option<Open>>,
@@ -224,8 +227,16 @@ impl Delivery {
         }
         let peers = self.replicas[usize::from(replica.partition)].iter().map(|peer| peer.standing());
         let peers = Vec::from_iter(peers.filter(Standing::is_sound));
+        // One whose disk hangs may stay in the rotation for seconds, and its calls would use up the budget for hedges.
+        let has_passed =
+            |peer: &Standing| peer.applied.reaches(&standing.applied) && peer.applied != standing.applied;
+        if *is_behind && is_long_ago(*sent) && peers.iter().any(has_passed) {
+            return Some(Need::Replica);
+        }
         let soonest = peers.iter().map(|peer| peer.delay(0)).min()?;
-        let is_late = standing.transit + standing.queue_wait > 2 * soonest + LATE;
+        // While searches are refused, a call that is made twice costs another its answer.
+        let is_late = standing.transit + standing.queue_wait > 2 * soonest + LATE
+            && !self.shards.shedding.is_refusing();
         let is_slow = peers.iter().any(|peer| {
             standing.wait_per_search() > SLOWER * peer.wait_per_search() && sent.elapsed() > 2 * peer.delay(0)
         });
@@ -329,15 +340,13 @@ impl Delivery {
     /// The places of a partition's ready replicas, the most promising for this many calls first.
     fn preference(&mut self, partition: usize, standings: &[Standing], calls: usize) -> Vec<usize> {
         let mut places = Vec::from_iter((0..standings.len()).filter(|&place| standings[place].is_ready()));
+        let gateways = self.shards.gateways_per_replica();
+        let shortest = shortest_wait(standings);
         places.sort_by_cached_key(|&place| {
             let Standing { silent, in_rotation, .. } = standings[place];
             let noise = DELAY_NOISE * (self.shards.env.random() % 256) as u32 / 256;
-            (
-                silent,
-                !in_rotation,
-                self.usual[partition] != Some(place),
-                standings[place].delay(calls) + noise,
-            )
+            let cold = if self.usual[partition] == Some(place) { Duration::ZERO } else { WARMTH };
+            (silent, !in_rotation, standings[place].delay_among(gateways, shortest, calls) + noise + cold)
         });
         self.usual[partition] = places.first().copied();
         places

@@ -18,6 +18,9 @@ const LONGEST_TRANSIT: Duration = Duration::from_millis(200);
 /// A call costs this much even where its work is next to nothing.
 const LEAST_WAIT_PER_CALL: Duration = Duration::from_micros(100);
 
+/// A queue counts as no more than this much longer than a peer's. It may all be one key's flood, which other keys' searches pass.
+const LONGEST_LEAD: Duration = Duration::from_millis(20);
+
 /// The followed replicas of each partition.
 pub type Replicas = Vec<Vec<Arc<Replica>>>;
 
@@ -69,6 +72,15 @@ impl Standing {
     /// last report does not yet show.
     pub fn delay(&self, calls: usize) -> Duration {
         self.transit + self.queue_wait + self.wait_per_search() * (self.owed + calls as u32)
+    }
+
+    /// The same for choosing among replicas, whose shortest queue is `shortest`, if so many gateways all send what this one does.
+    ///
+    /// They all see the same queues, and some tens of milliseconds late. If each filled a short queue by itself, that would
+    /// become the longest, and they would herd from replica to replica. See journal/herds.md.
+    pub fn delay_among(&self, gateways: u32, shortest: Duration, calls: usize) -> Duration {
+        let queue_wait = self.queue_wait.min(shortest + LONGEST_LEAD);
+        self.transit + queue_wait + self.wait_per_search() * (gateways * self.owed + calls as u32)
     }
 
     /// `asked` is when the request was sent, if this is the first reply to it.

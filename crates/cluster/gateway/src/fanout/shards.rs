@@ -1,6 +1,13 @@
 //! The few replicas of each partition that this gateway uses: choosing them, and following their progress.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -50,6 +57,7 @@ pub struct Shards {
     replicas: Arc<ArcSwap<Replicas>>,
     followers: Mutex<BTreeMap<(Partition, Address), Follower>>,
     codebooks: Arc<ArcSwap<Vec<Arc<Codebook>>>>,
+    gateways_per_replica: AtomicU32,
     /// The level that searches follow.
     rules: Mutex<Level>,
 }
@@ -80,6 +88,7 @@ impl Shards {
             replicas: Arc::new(ArcSwap::from_pointee(vec![Vec::new(); partitioning.count().into()])),
             followers: Mutex::default(),
             codebooks: Arc::default(),
+            gateways_per_replica: 1.into(),
             rules: Mutex::new(Level::OLDEST),
             hedges: HedgeBudget::default(),
             shedding: Arc::default(),
@@ -106,6 +115,11 @@ impl Shards {
         self.replicas.load_full()
     }
 
+    /// How many gateways, this one among them, use each replica that it follows.
+    pub(super) fn gateways_per_replica(&self) -> u32 {
+        self.gateways_per_replica.load(Relaxed)
+    }
+
     /// Those of the codebooks in use that have been fetched.
     pub fn codebooks(&self) -> Arc<Vec<Arc<Codebook>>> {
         self.codebooks.load_full()
@@ -120,6 +134,10 @@ impl Shards {
         let mut followers = self.followers.lock();
         let mut previous = std::mem::take(&mut *followers);
         let partitionings = map.partitionings();
+        let ((place, gateways), copies) =
+            (place_among_gateways(map, me), map.settings.replicas.max(1).into());
+        let sharing = gateways * rotation::followed(copies, place, gateways).len() / copies;
+        self.gateways_per_replica.store(sharing.max(1) as u32, Relaxed);
         let mut replicas = BTreeMap::<Partition, Vec<Arc<Replica>>>::new();
         for (partition, address) in choose(map, me) {
             let follower = previous.remove(&(partition, address.clone())).unwrap_or_else(|| {
@@ -193,12 +211,17 @@ impl Shards {
     }
 }
 
-/// The replicas that the gateway at `me` follows, by partition.
-fn choose(map: &ClusterMap, me: &Address) -> Vec<(Partition, Address)> {
+/// The place of the gateway at `me` among those that are up, and their number.
+fn place_among_gateways(map: &ClusterMap, me: &Address) -> (usize, usize) {
     let others = || {
         map.with_role(Role::Gateway).filter(|other| other.state != NodeState::Down && other.address != *me)
     };
-    let (place, gateways) = (others().filter(|other| other.address < *me).count(), others().count() + 1);
+    (others().filter(|other| other.address < *me).count(), others().count() + 1)
+}
+
+/// The replicas that the gateway at `me` follows, by partition.
+fn choose(map: &ClusterMap, me: &Address) -> Vec<(Partition, Address)> {
+    let (place, gateways) = place_among_gateways(map, me);
     let mut chosen = Vec::new();
     for partition in map.partitionings().partitions() {
         let ready = Vec::from_iter(map.scattered_ready(partition));

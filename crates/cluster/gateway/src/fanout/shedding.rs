@@ -40,6 +40,9 @@ const IDLE_WAVE: Duration = Duration::from_millis(2);
 const LASTING_SHARE: f64 = 0.1;
 /// What scaling starts from after a long stall, so that searches are all let in again within a second or so.
 const LEAST_SHARE: f64 = 0.05;
+/// So much more is let in for a caller that hardly waits while others do. It has had less than its share, and scaling alone
+/// would take seconds to mend that.
+const REGAINED_SHARE: f64 = 0.2;
 /// About how many waves a shard's word on a caller's wait counts for.
 const HEARD_WAVES: f64 = 8.0;
 /// A queue that is shorter than this says little of whose it would be if it grew.
@@ -78,6 +81,7 @@ struct State {
     /// The shares that searches have been charged since the last refusal. Each refusal falls on a search in
     /// proportion to its charge, so even callers that send one search each lose their part.
     charged: f64,
+    is_refusing: bool,
 }
 
 #[derive(Clone, Default)]
@@ -106,13 +110,15 @@ impl Account {
             .max(waits.gateway.mul_f64(of_gateway.min(1.0)))
     }
 
-    fn pass_wave(&mut self, wait: Duration, idle: Duration) {
+    /// `whole` is the wait behind all callers.
+    fn pass_wave(&mut self, wait: Duration, whole: Duration, idle: Duration) {
+        let regained = if wait < STANDING_QUEUE / 2 && whole > STANDING_QUEUE { REGAINED_SHARE } else { 0.0 };
         // One report of a long queue must not count as many.
         let missed = if wait < STANDING_QUEUE { idle.div_duration_f64(IDLE_WAVE) as u32 } else { 0 };
         for _ in 0..=missed {
             let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((self.for_a_while / LASTING_SHARE).min(1.0));
             let scale = FULL_QUEUE.saturating_sub(wait).div_duration_f64(FULL_QUEUE - (LONGEST_QUEUE - cut));
-            let let_in = (1.0 - self.lately).max(LEAST_SHARE) * scale;
+            let let_in = (1.0 - self.lately).max(LEAST_SHARE) * scale + regained;
             self.share = 1.0 - let_in.min(1.0);
             self.lately += (self.share - self.lately) / REMEMBERED_WAVES;
             self.for_a_while += (self.share - self.for_a_while) / LASTING_WAVES;
@@ -130,7 +136,7 @@ pub struct Admitted;
 impl Shedding {
     /// Once for each wave. `idle` is how much later than its pace it began, for lack of requests.
     pub fn set_waits(&self, waits: Waits, idle: Duration) {
-        let State { accounts, newcomer, waits: latest, .. } = &mut *self.0.lock();
+        let State { accounts, newcomer, waits: latest, is_refusing, .. } = &mut *self.0.lock();
         *latest = waits;
         accounts.retain(|_, account| account.silent_waves < FORGOTTEN_WAVES);
         let weight = |stake: &Stake| f64::from(stake.share.get());
@@ -138,8 +144,9 @@ impl Shedding {
         let usual_cost = squares / accounts.values().map(|account| account.cost).sum::<f64>().max(1.0);
         let all = accounts.iter_mut().map(|(stake, account)| (weight(stake), account));
         for (weight, account) in all.chain([(1.0, newcomer)]) {
-            account.pass_wave(account.wait(waits, weight, usual_cost), idle);
+            account.pass_wave(account.wait(waits, weight, usual_cost), waits.longest(), idle);
         }
+        *is_refusing = accounts.values().any(|account| account.for_a_while > LASTING_SHARE / 2.0);
     }
 
     /// Takes in how long some callers would wait at a shard whose whole queue is `whole`.
@@ -154,6 +161,11 @@ impl Shedding {
 
     pub fn queue_wait(&self) -> Duration {
         self.0.lock().waits.longest()
+    }
+
+    /// Whether some caller's overload has lasted.
+    pub fn is_refusing(&self) -> bool {
+        self.0.lock().is_refusing
     }
 
     pub fn admit(&self, stake: Stake) -> Result<Admitted, ApiError> {

@@ -16,6 +16,8 @@ use crate::error::unavailable;
 
 /// Several times what a gather takes, and well short of where searches are shed.
 const CROWDED_WAIT: Duration = Duration::from_millis(15);
+/// A replica has only dipped into its reserve while it lacks no more than one part in this many of that.
+const DIP_ONE_IN: u64 = 4;
 
 pub struct Survey {
     /// The newest commits that every partition with a live replica can serve.
@@ -27,7 +29,7 @@ pub struct Survey {
 }
 
 /// The shortest queue among the replicas that take a partition's searches.
-fn shortest_wait(partition: &[Standing]) -> Duration {
+pub(super) fn shortest_wait(partition: &[Standing]) -> Duration {
     partition
         .iter()
         .filter(|standing| standing.is_sound())
@@ -186,12 +188,17 @@ impl Survey {
     }
 
     /// Why puts find no room, unless enough disks have it: two of each partition, since the log is trimmed only once
-    /// two have the data. One full disk among three holds up nobody.
+    /// two have the data. One full disk among three holds up nobody. Nor, while one of three is away, does a second that
+    /// has only dipped into its reserve: refilling the first is just when that happens.
     pub fn lack_of_room(&self) -> Option<String> {
         let is_full = |report: &&Progress| report.room < Room::Puts;
         let (number, partition) = self.standings.iter().enumerate().find(|(_, partition)| {
             let with_room = live_reports(partition).filter(|report| !is_full(report)).count();
-            with_room < live_reports(partition).count().min(2)
+            let has_dipped = |it: &Progress| it.lacking_bytes * DIP_ONE_IN <= it.reserve_bytes;
+            let is_passing = partition.len() > live_reports(partition).count()
+                && with_room == 1
+                && live_reports(partition).all(has_dipped);
+            with_room < live_reports(partition).count().min(2) && !is_passing
         })?;
         let live = self.replicas[number].iter().zip(partition).filter(|(_, standing)| standing.is_ready());
         let full = live.filter_map(|(replica, it)| Some((replica, it.progress.as_deref().filter(is_full)?)));

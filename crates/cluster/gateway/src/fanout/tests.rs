@@ -282,6 +282,18 @@ async fn calls_leave_a_replica_that_lacks_their_commits_or_has_a_sudden_queue() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_call_leaves_a_replica_that_has_stopped_following_the_log_whatever_the_budget() {
+    let partition = Partition::start().await;
+    partition.scripts[0].lock().is_behind = true;
+    let pass_it = async {
+        sleep(Duration::from_millis(10)).await;
+        partition.scripts[1..].iter().for_each(|it| it.lock().load.applied = Commits::from_fn(|_| Commit(1)));
+    };
+    let (outcomes, ()) = tokio::join!(join_all((0..3000).map(|_| partition.call(USUAL_MS))), pass_it);
+    assert!(outcomes.into_iter().all(|outcome| outcome.unwrap().1 < 90));
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_work_is_repeated_once_its_replica_gets_through_searches_far_slower_than_another() {
     for (micros, calls) in [(190, 1), (400, 2)] {
         let partition = Partition::start().await;
@@ -331,6 +343,19 @@ async fn a_replica_with_a_longer_queue_gets_fewer_searches() {
     sleep(Duration::from_millis(50)).await;
     let answered = partition.wave(320, USUAL_MS).await;
     assert!(answered[0] > 0 && answered[0] < answered[1].min(answered[2]), "{answered:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_round_leaves_its_replica_only_for_a_far_shorter_queue() {
+    for (queue_ms, stays) in [(10, true), (20, false)] {
+        let partition = Partition::start().await;
+        partition.favour_the_first().await;
+        let seat = partition.waves.join().await;
+        assert_eq!(ask(&seat, USUAL_MS, Commits::default()).await, Ok(0));
+        partition.scripts[0].lock().load.queue_wait = Duration::from_millis(queue_ms);
+        sleep(Duration::from_millis(50)).await;
+        assert_eq!(ask(&seat, USUAL_MS, Commits::default()).await == Ok(0), stays);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -838,6 +838,33 @@ async fn a_disk_of_the_size_that_the_docs_advise_takes_its_filings() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn while_a_replica_is_away_another_may_dip_into_its_reserve_but_not_spend_it() {
+    let (cluster, client) = loaded(small(3)).await;
+    for number in IN_LARGE_FILE {
+        put_big(&client, number).await.unwrap();
+    }
+    sleep(seconds(7)).await;
+    let shards = cluster.with_role(Role::Shard);
+    cluster.kill(&shards[0]);
+    let put = async || write(&client, Index::Dense, filings::put(Index::Dense, 0, 1)).await;
+    // How much is free on each of these disks when puts are first refused, as they all shrink.
+    let free_at_refusal = async |shards: &[Address]| {
+        let disks = Vec::from_iter(shards.iter().map(|shard| cluster.bed.disk(shard)));
+        for free_bytes in (0..40).rev().map(|step| step * 25_000) {
+            disks.iter().for_each(|disk| disk.set_capacity(disk.used_bytes() + free_bytes));
+            sleep(seconds(11)).await;
+            if put().await.is_err() {
+                disks.iter().for_each(|disk| disk.set_capacity(CAPACITY));
+                return free_bytes;
+            }
+        }
+        panic!("puts went on with no room at all");
+    };
+    let (on_both, on_one) = (free_at_refusal(&shards[1..]).await, free_at_refusal(&shards[1..2]).await);
+    assert!((on_both * 2 / 3..on_both * 5 / 6).contains(&on_one), "{on_one} against {on_both}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shortage_that_passes_stops_no_writer_and_one_that_lasts_is_named() {
     let (cluster, client) = loaded(small(2)).await;
     for number in IN_LARGE_FILE {
