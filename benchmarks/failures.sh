@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Runs the hard cases that need a fault, on this machine: three zones, each with a voter, a gateway and one copy of one partition.
+# Runs the hard cases on this machine: three zones, each with a voter, a gateway and one copy of one partition.
 #
 #   benchmarks/failures.sh [DOCUMENTS [CASE…]]
 #
-# The cases are calm, loss, loss-70, slow, empty, flood and zone. They run at 60% of the highest rate, but loss-70 at
-# 70% of the capacity. Each shard has cores of its own, so the machine must be otherwise idle.
+# The cases are calm, loss (of a shard), loss-70, gateway, leader, slow, empty, flood, zone, burst, skew, doomed, dump,
+# mass-seal, drift and overload. They run at 60% of the highest rate, but loss-70 at 70% of the capacity. Fresh loads have
+# fresh-load.sh. Each shard has cores of its own, so the machine must be otherwise idle.
 #
 # TIDEMARK     the binary; built from this checkout by default
 # SHARD_CORES  for each shard; 2 by default
@@ -20,7 +21,7 @@ set -euo pipefail
 
 documents=${1:-2000000}
 cases=("${@:2}")
-((${#cases[@]})) || cases=(calm loss loss-70 slow empty flood zone)
+((${#cases[@]})) || cases=(calm loss loss-70 gateway leader slow empty flood zone burst skew doomed dump mass-seal drift)
 shard_cores=${SHARD_CORES:-2} first=${FIRST_CORE:-0} port=${PORT:-7480}
 others=$((first + 3 * shard_cores))-$((first + 3 * shard_cores + ${OTHER_CORES:-8} - 1))
 writes=${WRITES:-$((documents * 30000 / 20000000))}
@@ -98,9 +99,16 @@ run() {
 # NAME: the searches a second that its run answered.
 answered() { grep -o '"overall":{[^}]*"answered_rate":[0-9]*' "$reports/$1.json" | grep -o '[0-9]*$'; }
 
+# The name of the log node that leads the keyword index, which the status lists first.
+keyword_leader() {
+    local leader_port
+    leader_port=$("$TIDEMARK" status --json | grep -o '"leader": *"[^"]*"' | sed -n '1s/.*:\([0-9]*\)"/\1/p')
+    echo "log-$((leader_port - port - 10))"
+}
+
 "$TIDEMARK" init --join "$join" --partitions 1 --replicas 3 --token-bits 2 >/dev/null
 until_ready
-bench load --documents "$documents" --max-tokens 8
+bench load --documents "$documents" --max-tokens 8 --near-duplicates $((documents / 400))
 run settle 100 "${SETTLE_SECONDS:-60}"
 
 capacity=${CAPACITY:-}
@@ -126,13 +134,22 @@ for case in "${cases[@]}"; do
     calm) run calm $rate 70 ;;
     loss) run loss $rate 70 --loss "$kill shard-1" "$start shard-1" ;;
     loss-70) run loss-70 $((capacity * 7 / 10)) 70 --loss "$kill shard-1" "$start shard-1" ;;
+    gateway) run gateway $rate 70 --loss "$kill gateway-2" "$start gateway-2" ;;
+    leader) leader=$(keyword_leader) && run leader $rate 70 --loss "$kill $leader" "$start $leader" ;;
     slow) run slow $rate 80 --slow-machine "$start ${hogs[*]}" "$kill ${hogs[*]}" ;;
     empty) run empty $rate 90 --loss "$kill shard-1 && sleep 1 && rm -r $folder/shard-1" "$start shard-1" ;;
     flood) run flood $rate 70 --flood "$capacity" ;;
     zone) run zone $rate 370 --zone "$kill log-1 shard-1 gateway-1" "$start log-1 shard-1 gateway-1" ;;
+    burst) run burst $rate 70 --burst keyword ;;
+    skew) run skew $rate 110 --skew token ;;
+    doomed) run doomed $rate 110 --skew token --doomed ;;
+    dump) run dump $rate 110 --skew token --dump ;;
+    mass-seal) run mass-seal $rate 110 --skew token --mass-seal ;;
+    drift) run drift $rate 600 --drift ;;
+    overload) run overload $rate 960 --overload "$capacity" ;;
     *) echo "there is no case $case" >&2 && exit 2 ;;
     esac
     echo -e "\n== $case"
     sed -n '/^Windows/,/^$/p' "$reports/$case.txt"
-    grep -E ' timed: | missed in | missed, [0-9]+ refused|flood|loss|single seconds|promise' "$reports/$case.txt"
+    grep -E ' timed: | missed in | missed, [0-9]+ refused|flood|loss|in every 10 s|single seconds|promise' "$reports/$case.txt"
 done

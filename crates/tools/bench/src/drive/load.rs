@@ -94,10 +94,11 @@ pub async fn load(
     let batches = part.share(all_batches.len() as u64).map(|number| all_batches[number as usize].clone());
     let started = Instant::now();
     let puts = move |index, document| vec![put(&generator, index, Version::loaded(document))];
-    let count = write_all(client, "loading", batches.collect(), Arc::new(puts)).await?;
+    let (count, longest_gap) = write_all(client, "loading", batches.collect(), Arc::new(puts)).await?;
     let seconds = started.elapsed().as_secs_f64();
     let rate = count as f64 / seconds;
     println!("Loaded {count} documents into all three indexes in {seconds:.1} s ({rate:.0} a second).");
+    println!("The longest time in which no batch was saved was {:.1} s.", longest_gap.as_secs_f64());
     Ok(())
 }
 
@@ -139,7 +140,7 @@ pub async fn age(client: &Client, days: f64, part: Part) -> Result<()> {
     let all = (days * DAILY_DELETES_PER_DOCUMENT * ledger.corpus.documents as f64) as u64;
     let batches = part.share(all.div_ceil(DELETES_PER_BATCH)).map(|n| batch(n, DELETES_PER_BATCH, 0..all));
     let delete = |_, number| vec![Op::delete(document_id(FIRST_RETIRED + number), Revision(1))];
-    let count = write_all(client, "deleting", batches.collect(), Arc::new(delete)).await?;
+    let (count, _) = write_all(client, "deleting", batches.collect(), Arc::new(delete)).await?;
     println!("Left {count} tombstones in each index.");
     Ok(())
 }
@@ -207,13 +208,13 @@ fn batch(number: u64, size: u64, all: Range<u64>) -> Range<u64> {
 }
 
 /// Writes the ops of each numbered item to all three indexes, and returns the number of items once they are
-/// searchable.
+/// searchable, with the longest time between two batches that all three had saved.
 async fn write_all(
     client: &Client,
     title: &'static str,
     batches: Vec<Range<u64>>,
     ops: Arc<impl Fn(Index, u64) -> Vec<Op> + Send + Sync + 'static>,
-) -> Result<u64> {
+) -> Result<(u64, Duration)> {
     let count = batches.iter().map(|batch| batch.end - batch.start).sum();
     let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left")?;
     let progress = ProgressBar::new(count).with_style(style).with_message(title);
@@ -227,6 +228,7 @@ async fn write_all(
             anyhow::Ok(delivered.with_context(|| format!("cannot write to {index}"))?.response.session)
         }
     };
+    let (mut saved_at, mut longest_gap) = (Instant::now(), Duration::ZERO);
     let session = stream::iter(batches)
         .map(|items| async {
             let sessions = try_join_all(Index::ALL.map(|index| write(index, items.clone()))).await?;
@@ -234,13 +236,16 @@ async fn write_all(
             anyhow::Ok(sessions)
         })
         .buffer_unordered(BATCHES_IN_FLIGHT)
+        .inspect(|_| {
+            longest_gap = longest_gap.max(std::mem::replace(&mut saved_at, Instant::now()).elapsed())
+        })
         .try_fold(Session::default(), async |all, sessions| {
             Ok(sessions.into_iter().fold(all, Session::merge))
         })
         .await?;
     wait_until_searchable(client, session).await?;
     progress.finish_and_clear();
-    Ok(count)
+    Ok((count, longest_gap))
 }
 
 /// Returns the commits at which a search was answered.

@@ -1,4 +1,4 @@
-//! What a fresh load, an overload, a flood and a loss each demand of the searches.
+//! What each hard case demands of the searches.
 
 use crate::{
     options::Traffic,
@@ -14,7 +14,7 @@ const LOSS_JUDGED_SECONDS: usize = 60;
 pub fn conditions(traffic: &Traffic, seconds: &[Tally]) -> Vec<(&'static str, bool)> {
     let since_upset = skip(seconds, traffic.calm as usize);
     let mut conditions = Vec::new();
-    if traffic.fresh_load {
+    if traffic.fresh_load || traffic.drift || traffic.burst.or(traffic.skew).is_some() {
         conditions.push(("search p99 is under 200 ms in every 10 s", every_window_is_quick(seconds)));
     }
     if let Some(capacity) = traffic.overload {
@@ -95,9 +95,11 @@ mod tests {
     }
 
     #[test]
-    fn one_slow_window_fails_a_fresh_load() {
-        assert_eq!(verdicts("--fresh-load", 0..1, 300), [true]);
-        assert_eq!(verdicts("--fresh-load", 0..1, 301), [false]);
+    fn one_slow_window_fails_a_case_that_shifts_the_data() {
+        for options in ["--fresh-load", "--drift", "--burst keyword", "--skew token --dump"] {
+            assert_eq!(verdicts(options, 0..1, 300), [true]);
+            assert_eq!(verdicts(options, 0..1, 301), [false]);
+        }
     }
 
     #[test]
