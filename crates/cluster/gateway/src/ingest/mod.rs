@@ -13,6 +13,7 @@ mod prepare;
 mod queue;
 mod save;
 mod stamping;
+mod trickle;
 
 pub use batch::{Batch, Prepared};
 pub use conditional::{ConditionalWrite, Saved};

@@ -18,6 +18,7 @@ use super::{
     patch::PatchRoom,
     queue::{Queues, Unsaved},
     stamping::Stamper,
+    trickle::Trickle,
 };
 use crate::{
     audit::{Audit, DeleteList},
@@ -43,6 +44,7 @@ pub struct Ingest {
     backlog: Backlog,
     /// Batches enter the backlog in turn, or small ones would never leave room for a large one.
     backlog_line: Mutex<()>,
+    trickle: Trickle,
     map: watch::Receiver<Arc<ClusterMap>>,
     started: Instant,
 }
@@ -68,6 +70,7 @@ impl Ingest {
             queues,
             backlog: Backlog::default(),
             backlog_line: Mutex::default(),
+            trickle: Trickle::default(),
             map,
             started: Instant::now(),
         }
@@ -89,6 +92,12 @@ impl Ingest {
         submission: Submission,
         deletes: DeleteList,
     ) -> Result<CommitStamp, Unsaved> {
+        if index == Index::Dense {
+            self.trickle
+                .admit(&submission, &self.views.waves, self.gateways())
+                .await
+                .map_err(Unsaved::Refused)?;
+        }
         let has_texts = index == Index::Keyword && !submission.puts.is_empty();
         let place = if has_texts { Some(self.place_in_backlog(&submission.puts).await?) } else { None };
         let stamp = self.audited(index, &deletes, self.queues[index].submit(submission)).await?;
@@ -98,12 +107,15 @@ impl Ingest {
         Ok(stamp)
     }
 
+    fn gateways(&self) -> usize {
+        self.map.borrow().with_role(Role::Gateway).filter(|it| it.state != NodeState::Down).count()
+    }
+
     async fn place_in_backlog(&self, texts: &[Put]) -> Result<Place<'_>, Unsaved> {
         let deadline = Instant::now() + BACKLOG_PATIENCE;
         // Those ahead have earlier deadlines, so this wait needs none.
         let _turn = self.backlog_line.lock().await;
-        let gateways =
-            self.map.borrow().with_role(Role::Gateway).filter(|it| it.state != NodeState::Down).count();
+        let gateways = self.gateways();
         loop {
             let (wave, newest) =
                 (self.views.waves.latest(), self.views.barriers.seen().map(|it| it.commits().keyword));
@@ -167,11 +179,6 @@ impl Ingest {
         }
         if index == Index::Keyword && wave.survey.is_vocabulary_full() {
             return Some(vocabulary_full());
-        }
-        if index == Index::Dense && wave.survey.awaits_cells() {
-            let message = "vectors have come faster than the dense index files them in cells, and more would make \
-                 searches slow. Nothing was saved. Send the batch again shortly, and its deletes alone at once";
-            return Some(ApiError::new(ErrorCode::IndexLagging, message));
         }
         let lags = wave.survey.lags_ms(index, self.views.barriers.seen()?.newest[index]);
         // A partition that has never reported to this gateway has been away for at least as long as it has run.

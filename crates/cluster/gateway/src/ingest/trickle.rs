@@ -1,0 +1,118 @@
+//! Slows dense puts while too many rows lack a good cell.
+//!
+//! Training and moving take as long as the shards' cores need, which may be a minute. Refusing every put for that long would
+//! stop the fresh filings along with the load that caused it. So puts go on at a rate that the trainer outpaces.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_api::{ApiError, ErrorCode};
+use tidemark_log::Submission;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::fanout::Waves;
+
+/// For each partition: about 15,000 rows a second of 64 dimensions. One core files several times as many.
+const BYTES_A_SECOND: f64 = 2e6;
+/// No batch holds up the next for longer, however large it is.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// A batch that has had no turn by then is refused, well before its client would give up on it.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// The same for one with deletes, which its client then sends alone.
+const PATIENCE_WITH_DELETES: Duration = Duration::from_millis(250);
+/// A steady writer's batches take less. They do not wait behind a load's, but count against the rate.
+const SMALL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Trickle {
+    line: tokio::sync::Mutex<()>,
+    /// When the batches that have gone will have been paid for.
+    paid_at: Mutex<Option<Instant>>,
+}
+
+impl Trickle {
+    /// Waits for a dense batch's turn, for as long as puts are slowed.
+    pub async fn admit(&self, batch: &Submission, waves: &Waves, gateways: usize) -> Result<(), ApiError> {
+        let is_on = || waves.latest().survey.awaits_cells();
+        if batch.puts.is_empty() || !is_on() {
+            return Ok(());
+        }
+        let rate = BYTES_A_SECOND * f64::from(waves.latest().survey.partitions()) / gateways.max(1) as f64;
+        let bytes: usize = batch.puts.iter().map(|put| put.content.len()).sum();
+        let patience = if batch.deletes.is_empty() { PATIENCE } else { PATIENCE_WITH_DELETES };
+        if self.pass(Duration::from_secs_f64(bytes as f64 / rate), patience, is_on).await {
+            return Ok(());
+        }
+        let message = "vectors have come faster than the dense index files them in cells, and more would make \
+             searches slow. Nothing was saved. Send the batch again shortly, and its deletes alone at once";
+        Err(ApiError::new(ErrorCode::IndexLagging, message))
+    }
+
+    /// `price` is how long the batch takes at the rate. False, if it had no turn in time.
+    async fn pass(&self, price: Duration, patience: Duration, is_on: impl Fn() -> bool) -> bool {
+        let turn = async {
+            let (_place, credit) = match price < SMALL {
+                true => (None, 2 * LONGEST_GAP),
+                false => (Some(self.line.lock().await), POLL),
+            };
+            while is_on() && !self.pays(price.min(LONGEST_GAP), credit) {
+                sleep(POLL).await;
+            }
+        };
+        timeout(patience, turn).await.is_ok()
+    }
+
+    /// Counts a batch against the rate, unless the earlier ones are further ahead of that than `credit`.
+    fn pays(&self, price: Duration, credit: Duration) -> bool {
+        let (mut paid_at, now) = (self.paid_at.lock(), Instant::now());
+        let start = paid_at.map_or(now, |it| it.max(now));
+        let may_go = start < now + credit;
+        if may_go {
+            *paid_at = Some(start + price);
+        }
+        may_go
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    /// Sends batches one after another for a minute, with a pause after each. Returns the time that those which went were
+    /// worth, and the longest wait for one.
+    async fn write(trickle: &Trickle, price: Duration, pause: Duration) -> (Duration, Duration) {
+        let (end, mut sent, mut longest) = (Instant::now() + MINUTE, Duration::ZERO, Duration::ZERO);
+        while Instant::now() < end {
+            let began = Instant::now();
+            while !trickle.pass(price, PATIENCE, || Instant::now() < end).await {}
+            (sent, longest) = (sent + price, longest.max(began.elapsed()));
+            sleep(pause).await;
+        }
+        (sent, longest)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_load_goes_on_at_the_rate_and_steady_writers_pass_it() {
+        let trickle = Trickle::default();
+        let load = join_all((0..24).map(|_| write(&trickle, 100 * MS, MS)));
+        let (load, steady) = tokio::join!(load, write(&trickle, 20 * MS, 100 * MS));
+        let sent = load.iter().chain([&steady]).map(|it| it.0).sum::<Duration>();
+        assert!(sent.abs_diff(MINUTE) < 3000 * MS, "{sent:?}");
+        assert!(load.iter().all(|it| it.1 < PATIENCE), "{load:?}");
+        assert!(steady.1.is_zero(), "{steady:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_largest_batches_go_every_two_seconds_and_small_ones_cannot_outrun_the_rate() {
+        assert!(write(&Trickle::default(), MINUTE, Duration::ZERO).await.1 <= LONGEST_GAP);
+        let trickle = Trickle::default();
+        let small = join_all((0..100).map(|_| write(&trickle, 5 * MS, MS))).await;
+        assert!(small.iter().map(|it| it.0).sum::<Duration>() < MINUTE + 3 * LONGEST_GAP);
+    }
+}
