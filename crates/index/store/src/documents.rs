@@ -1,7 +1,10 @@
 //! What the three indexes share: the document table, the gaps that are kept in step with it, and the
 //! [tombstones](crate::tombstones) that stand in for the entries which it frees.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tidemark_core::{
@@ -17,6 +20,8 @@ use crate::{
 
 /// Keys that are looked up, or entries that are freed, under one taking of the lock: about 0.1 ms of work.
 const BATCH: usize = 256;
+/// Entries that could not be freed within this time are left for the sweep's next round.
+const FREEING_PATIENCE: Duration = Duration::from_millis(5);
 /// Each step of applying looks at this many entries for ones to free, and at this many more for each of its
 /// tombstones. With one in each index, a steady stream of deletes leaves about one entry in 24 waiting.
 const SWEPT_A_STEP: usize = 2048;
@@ -103,7 +108,8 @@ impl Documents {
                     .all(|tombstone| tombstone.commit.get() <= through[tombstone.index])
         };
         for batch in deleted.chunks(BATCH) {
-            let _freeing = self.freeing.write();
+            // A look-up may be waiting for the disk. Waiting here would hold up every other, and with them all sealing.
+            let Some(_freeing) = self.freeing.try_write_for(FREEING_PATIENCE) else { return };
             for &ordinal in batch {
                 if self.table.has_only_tombstones(ordinal) && is_saved(&self.table.lock(ordinal)) {
                     self.table.free(ordinal);

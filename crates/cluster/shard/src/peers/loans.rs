@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 const MAX_LOANS: usize = 2;
 /// A small copy ends long before its borrower is a source, so without this the first sources would serve most of a crowd.
 const BETWEEN_LOANS: Duration = Duration::from_millis(500);
-/// A loan keeps merged files on disk, so one whose borrower has gone quiet ends.
+/// A loan keeps files from being merged, so one whose borrower has gone quiet ends.
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(20);
 /// The most that a source sends for each of its cores while it has searches, and for each peer that it stands in for. It
 /// takes up to a quarter of them.
@@ -59,8 +59,11 @@ struct Loan {
 }
 
 impl Loan {
-    fn file(&self, name: &str) -> Result<&Exported, Refusal> {
-        self.files.iter().find(|file| file.path == name).ok_or_else(ended)
+    /// A borrower takes the files in order, so this lets go of those before, and merges may rewrite them.
+    fn go_on_to(&mut self, name: &str) -> Result<&Exported, Refusal> {
+        let place = self.files.iter().position(|file| file.path == name).ok_or_else(ended)?;
+        self.files.drain(..place);
+        Ok(&self.files[0])
     }
 }
 
@@ -92,7 +95,7 @@ impl Loans {
             let mut loans = self.open.lock();
             let loan = loans.get_mut(&request.loan).ok_or_else(ended)?;
             loan.cut = None;
-            loan.file(&request.name)?.clone()
+            loan.go_on_to(&request.name)?.clone()
         };
         let part = file.cut().map_err(|error| Refusal::NotReady(error.to_string()))?;
         let bytes = part.len() as u64;
@@ -136,7 +139,7 @@ impl Loans {
         let mut loans = self.open.lock();
         let loan = loans.get_mut(&request.loan).ok_or_else(ended)?;
         loan.used = Instant::now();
-        let file = loan.file(&request.name)?;
+        let file = loan.go_on_to(&request.name)?.clone();
         let bytes = match &loan.cut {
             Some((name, part)) if *name == request.name => part,
             // By an old map, a child can take its parent for a peer. It must not get its siblings' documents.
@@ -207,6 +210,21 @@ mod tests {
         let bytes = loans.cut(&CutLentFile { loan: 1, name: segment.name }).unwrap();
         assert!(bytes < segment.bytes);
         assert_eq!(loans.read(&read).unwrap().len() as u64, bytes);
+    }
+
+    #[tokio::test]
+    async fn a_loan_lets_go_of_each_file_once_the_next_is_read() {
+        let store =
+            Store::open(Arc::new(MemoryDisk::default()), StoreConfig::new(SlotRange::ALL, 4, 4)).unwrap();
+        let loans = Loans::default();
+        loans.reserve(1, Commits::default()).unwrap();
+        let files = loans.lend(1, store.export_for(SlotRange::ALL).unwrap()).unwrap();
+        let has = |place: usize| {
+            loans
+                .read(&ReadLentFile { loan: 1, name: files[place].name.clone(), offset: 0, length: 1 })
+                .is_ok()
+        };
+        assert_eq!([0, 0, 2, 1, 2].map(has), [true, true, true, false, true]);
     }
 
     #[tokio::test(start_paused = true)]

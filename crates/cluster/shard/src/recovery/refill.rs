@@ -26,6 +26,9 @@ use crate::{follow::tree, health::Task, peers::loans::IDLE_LIMIT, shard::Shard};
 /// The kernel gives a file huge pages only if it is written in whole ones.
 const CHUNK_BYTES: u32 = 2 << 20;
 const CHUNKS_IN_FLIGHT: usize = 3;
+/// After a file has come at this rate, the link is no thin one, and more chunks keep it full while the peer or the disk pauses.
+const FAST_BYTES_PER_SECOND: f64 = 40e6;
+const FAST_CHUNKS_IN_FLIGHT: usize = 12;
 const CALL_PATIENCE: Duration = Duration::from_secs(15);
 /// A merge of the largest file takes under a minute, but this one gives way to searches.
 const CUT_PATIENCE: Duration = Duration::from_secs(900);
@@ -175,7 +178,7 @@ impl PeerCopy<'_> {
         let Self { shard, peer, loan, .. } = self;
         let request = LendFiles { loan: *loan, slots };
         let mut have: Vec<LentFile> = Vec::new();
-        let mut last_took = None;
+        let (mut last_took, mut in_flight) = (None, CHUNKS_IN_FLIGHT);
         let kept_after = || positions(shard, |log| log.kept.after);
         for pass in 0..MAX_PASSES {
             let started = Instant::now();
@@ -190,10 +193,15 @@ impl PeerCopy<'_> {
                 shard.on_disk(move |disk| disk.remove(&name)).await?;
             }
             for file in files.iter().filter(|file| !have.contains(file)) {
+                let began = Instant::now();
                 tokio::select! {
                     biased;
-                    copied = self.copy_file(file) => copied?,
+                    copied = self.copy_file(file, in_flight) => copied?,
                     never = self.keep_loan(file) => match never {},
+                }
+                if file.bytes > u64::from(CHUNK_BYTES) * CHUNKS_IN_FLIGHT as u64 {
+                    let is_fast = file.bytes as f64 > FAST_BYTES_PER_SECOND * began.elapsed().as_secs_f64();
+                    in_flight = if is_fast { FAST_CHUNKS_IN_FLIGHT } else { CHUNKS_IN_FLIGHT };
                 }
             }
             have = files;
@@ -232,7 +240,7 @@ impl PeerCopy<'_> {
         }
     }
 
-    async fn copy_file(&self, file: &LentFile) -> Result<(), CopyError> {
+    async fn copy_file(&self, file: &LentFile, in_flight: usize) -> Result<(), CopyError> {
         let bytes = if self.is_parent { self.cut(file).await? } else { file.bytes };
         let read = |offset| async move {
             let request =
@@ -240,7 +248,7 @@ impl PeerCopy<'_> {
             (offset, self.shard.rpc.transfer(&self.peer, &request, Instant::now() + CALL_PATIENCE).await)
         };
         let offsets = (0..bytes.max(1)).step_by(CHUNK_BYTES as usize);
-        let mut chunks = stream::iter(offsets).map(read).buffered(CHUNKS_IN_FLIGHT);
+        let mut chunks = stream::iter(offsets).map(read).buffered(in_flight);
         while let Some((offset, chunk)) = chunks.next().await {
             let (name, chunk, last) = (file.name.clone(), chunk?, offset + u64::from(CHUNK_BYTES) >= bytes);
             self.shard.on_disk(move |disk| Store::install(disk, &name, offset, &chunk, last)).await?;

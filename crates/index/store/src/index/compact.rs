@@ -245,6 +245,7 @@ impl<F: IndexFormat> IndexStore<F> {
                 span: segment.span(),
                 kept_bytes: segment.bytes - garbage_bytes,
                 garbage_bytes,
+                is_lent: self.is_lent(segment),
                 searched_bytes: searches[place] * F::VISIT_BYTES,
             }
         };

@@ -48,6 +48,11 @@ impl<F: IndexFormat> IndexStore<F> {
                 .iter()
                 .find(|it| it.file.is_some_and(|file| files::segment_path(F::INDEX, file) == path));
             let mut file = Exported::whole(path, bytes);
+            if let Some(segment) = segment {
+                let rows = u64::from(segment.rows());
+                file.dead_share = 1000 * (rows - segment.live_rows() as u64) / rows.max(1);
+                self.lent.lock().extend(segment.file.map(|number| (number, Arc::downgrade(&file.loan))));
+            }
             if let Some(segment) = segment.filter(|_| is_for_child).cloned() {
                 let guard = self.guard.clone();
                 let manifest = manifest.clone();
@@ -60,6 +65,13 @@ impl<F: IndexFormat> IndexStore<F> {
             state_file::encode(files::VERSION, &*manifest).into(),
         );
         manifest.paths(F::INDEX).map(export).chain([Ok(last)]).collect()
+    }
+
+    /// Whether a peer has yet to copy this segment's file.
+    pub(super) fn is_lent(&self, segment: &Segment<F>) -> bool {
+        let mut lent = self.lent.lock();
+        lent.retain(|(_, loan)| loan.strong_count() > 0);
+        lent.iter().any(|&(file, _)| segment.file == Some(file))
     }
 
     /// A merge with one input, which keeps what the child's manifest promises.

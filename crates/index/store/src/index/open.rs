@@ -79,6 +79,7 @@ impl<F: IndexFormat> IndexStore<F> {
             next_file: AtomicU64::new(manifest.segments.iter().max().map_or(1, |last| last + 1)),
             held_bytes: AtomicU64::new(0),
             doubled_bytes: AtomicU64::new(0),
+            lent: Default::default(),
             demand: Default::default(),
             saved: Mutex::new(Saved::new(manifest, paths)),
             disk,

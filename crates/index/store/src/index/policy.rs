@@ -14,6 +14,8 @@ pub struct Weight {
     /// What a merge would write.
     pub kept_bytes: u64,
     pub garbage_bytes: u64,
+    /// A peer has yet to copy it, so rewriting it would free nothing.
+    pub is_lent: bool,
     /// What searches have spent on one segment since this one began, as the bytes that merging does in that time.
     pub searched_bytes: u64,
 }
@@ -22,7 +24,8 @@ pub struct Weight {
 fn output_bytes(run: &[Weight], cap_bytes: u64) -> Option<u64> {
     let commits = run.last()?.span.last.0 - run[0].span.first.0;
     let bytes = run.iter().map(|weight| weight.kept_bytes).sum();
-    (bytes <= cap_bytes && commits <= Span::MAX_COMMITS).then_some(bytes)
+    let is_lent = run.iter().any(|weight| weight.is_lent);
+    (bytes <= cap_bytes && commits <= Span::MAX_COMMITS && !is_lent).then_some(bytes)
 }
 
 /// The growth at which searching and merging together cost least, at the load since a run's second segment began.
@@ -140,7 +143,10 @@ pub fn wasteful(
     let sum = |part: fn(&Weight) -> u64| weights.iter().map(part).sum();
     let is_due = is_wasteful(sum(|weight| weight.kept_bytes), sum(|weight| weight.garbage_bytes));
     weights.iter().enumerate().filter(move |(_, weight)| {
-        is_due && weight.kept_bytes <= free_bytes && is_wasteful(weight.kept_bytes, weight.garbage_bytes)
+        is_due
+            && !weight.is_lent
+            && weight.kept_bytes <= free_bytes
+            && is_wasteful(weight.kept_bytes, weight.garbage_bytes)
     })
 }
 
@@ -167,7 +173,7 @@ mod tests {
     const SPAN: Span = Span { first: Commit(1), last: Commit(1) };
 
     fn weight(kept_bytes: u64, garbage_bytes: u64) -> Weight {
-        Weight { span: SPAN, kept_bytes, garbage_bytes, searched_bytes: 0 }
+        Weight { span: SPAN, kept_bytes, garbage_bytes, is_lent: false, searched_bytes: 0 }
     }
 
     #[test]

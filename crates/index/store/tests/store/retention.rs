@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Index, View};
+use tidemark_core::{Index, SlotRange, View};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{HoldCosts, ReadError};
 use tidemark_store::{Store, StoreConfig, Tier};
@@ -99,6 +99,22 @@ fn a_search_is_undisturbed_by_the_removal_of_its_files() {
     });
     assert_eq!(outcome, Ok(expected));
     assert!(files.iter().any(|(path, _)| tidemark_env::Disk::open(&disk, path).is_err()));
+}
+
+#[test]
+fn a_lent_file_is_not_rewritten_until_it_has_been_copied() {
+    let (mut history, disk, store) = loaded(100);
+    compact(&store);
+    let mut files = store.export_for(SlotRange::ALL).unwrap();
+    for revision in 2..6 {
+        rewrite(&mut history, &store, 100, revision);
+    }
+    assert_eq!(rows(&store), [200; 3]);
+    let mut segments = files.iter().filter(|file| file.path.ends_with(".segment"));
+    assert!(segments.all(|file| tidemark_env::Disk::open(&disk, &file.path).is_ok()));
+    files.retain(|file| !file.path.contains("dense"));
+    compact(&store);
+    assert_eq!(rows(&store), [200, 100, 200]);
 }
 
 #[test]

@@ -67,7 +67,10 @@ impl FileWriter {
         self.buffer.extend(self.checksum.finalize().to_le_bytes());
         self.file.append(&self.buffer)?;
         self.file.sync()?;
-        self.file.forget_cached()?;
+        // Most of a stack's files are small, so leaving those cached spares applying most of its reads of the disk.
+        if self.written >= PASSING_BYTES {
+            self.file.forget_cached()?;
+        }
         let file = TombstoneFile {
             number: self.number,
             bytes: self.written + self.buffer.len() as u64,
