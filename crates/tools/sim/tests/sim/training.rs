@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_api::{ErrorCode, Op, SearchRequest};
 use tidemark_check::Gateway;
@@ -54,8 +55,8 @@ async fn only_dense_puts_wait_for_cells_and_they_resume_although_the_trainer_die
     let shape = Shape { voters: 1, partitions: 1, gateways: 1, dense_dims: DIMS, ..Shape::default() };
     let cluster = Cluster::start(1, shape).await.unwrap();
     let client = cluster.clients().remove(0);
-    let random = &mut StdRng::seed_from_u64(1);
-    let mut put_batch = async |first: u64| {
+    let put_batch = async |first: u64| {
+        let random = &mut StdRng::seed_from_u64(first);
         let mut vector = || (0..DIMS).map(|_| random.random_range(-1.0..1.0)).collect();
         let ops = (first..first + BATCH).map(|it| Op::put_vector(filings::id(it), Revision(1), vector()));
         client.write(Index::Dense, Vec::from_iter(ops).into()).await
@@ -65,24 +66,34 @@ async fn only_dense_puts_wait_for_cells_and_they_resume_although_the_trainer_die
     shards.iter().for_each(|shard| cluster.delay_applying(shard, Index::Dense, seconds(4)));
     sleep(seconds(15)).await;
 
-    let mut saved = 0;
-    let refusal = loop {
-        match put_batch(saved).await {
-            Ok(_) => saved += BATCH,
-            Err(refusal) => break refusal,
-        }
+    let (mut saved, slowed) = (0, Duration::from_millis(500));
+    let is_slowed = async |first| {
+        let began = Instant::now();
+        put_batch(first).await.unwrap();
+        began.elapsed() > slowed
+    };
+    while !is_slowed(saved).await {
+        saved += BATCH;
         // The word takes about 100 ms to reach a gateway.
         sleep(Duration::from_millis(20)).await;
         assert!(saved < 35_000, "nothing bounds the rows that have no cell");
-    };
-    assert!(saved > 20_000 && refusal.to_string().contains("cells"), "after {saved}: {refusal}");
-    assert_eq!(refusal.code(), Some(ErrorCode::IndexLagging));
+    }
+    assert!(saved > 20_000, "{saved}");
+    // In the 4 s that they may wait, five go.
+    let rush = join_all((1..=12).map(|number| put_batch(saved + number * BATCH))).await;
+    let refusals = Vec::from_iter(rush.into_iter().filter_map(Result::err));
+    assert!((6..=8).contains(&refusals.len()), "{refusals:?}");
+    for refusal in refusals {
+        assert!(refusal.code() == Some(ErrorCode::IndexLagging) && refusal.to_string().contains("cells"));
+    }
+    let began = Instant::now();
     write(&client, Index::Dense, Op::delete(filings::id(0), Revision(1))).await.unwrap();
     write(&client, Index::Keyword, filings::put(Index::Keyword, 1, 1)).await.unwrap();
+    assert!(began.elapsed() < slowed);
 
     cluster.kill(&shards[0]);
     sleep(seconds(60)).await;
-    put_batch(saved).await.unwrap();
+    assert!(!is_slowed(saved + 13 * BATCH).await && !is_slowed(saved + 14 * BATCH).await);
     let request = GetCodebook { generation: Generation(1) };
     let codebook = cluster.operator.call(&shards[1], &request, Instant::now() + seconds(1)).await;
     assert!(codebook.unwrap().is_some());
