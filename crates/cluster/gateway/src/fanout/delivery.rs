@@ -198,8 +198,17 @@ impl Delivery {
             .retain(|attempt| attempt.owed.iter().flatten().any(|&number| self.calls[number].is_some()));
         for attempt in &self.attempts {
             let Some(need) = self.trouble(attempt) else { continue };
+            let replicas = &self.replicas[usize::from(attempt.replica.partition)];
+            let standings = Vec::from_iter(replicas.iter().map(|replica| replica.standing()));
+            // A session that is ahead of them all would only wait elsewhere too.
+            let is_early = |call: &Open| {
+                let lacks = |it: &Standing| !it.is_sound() || !it.applied.reaches(&call.errand.at);
+                attempt.is_behind && standings[attempt.place].is_sound() && standings.iter().all(lacks)
+            };
             let waits_here = |call: &Open| {
-                call.asked.last() == Some(&attempt.place) && (need == Need::Replica || call.asked.len() == 1)
+                call.asked.last() == Some(&attempt.place)
+                    && (need == Need::Replica || call.asked.len() == 1)
+                    && !is_early(call)
             };
             let numbers =
                 attempt.owed.iter().flatten().filter(|&&n| self.calls[n].as_ref().is_some_and(waits_here));

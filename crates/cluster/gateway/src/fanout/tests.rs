@@ -395,6 +395,20 @@ async fn a_session_that_is_ahead_goes_to_a_replica_that_has_its_commits() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_session_that_is_ahead_of_every_replica_is_hedged_only_once_one_has_its_commits() {
+    let (partition, ahead) = (Partition::start().await, Commits::from_fn(|_| Commit(3)));
+    partition.favour_the_first().await;
+    partition.scripts[..2].iter().for_each(|script| script.lock().is_behind = true);
+    let apply = async {
+        sleep(Duration::from_millis(120)).await;
+        assert_eq!(partition.calls(), 1);
+        partition.scripts[2].lock().load.applied = ahead;
+    };
+    let seat = partition.waves.join().await;
+    assert_eq!((tokio::join!(ask(&seat, USUAL_MS, ahead), apply).0, partition.calls()), (Ok(2), 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_link_is_not_taken_for_overload_and_overload_after_it_is_still_shed() {
     let partition = Partition::start().await;
     for one_way_ms in [65, 80, 200] {
