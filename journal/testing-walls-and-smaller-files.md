@@ -10,7 +10,7 @@ today's dense and token commits. The old keyword row passes, so the hit has the 
 The other way round, a read of old vectors tests today's keyword row. So once a filing leaves the wall, a hold shows the vectors that it had behind it.
 The test against a twin misses both, since it names only three commits of one moment, and never reads vectors with `at`.
 
-**Covered text was stored from 16 of 48 files,** with exit code 0 and no warning. The files were made by hand, and Poppler or LibreOffice drew each of the 16 with the word unreadable. Two more controls and one field with a black background showed it, and were rightly stored.
+**Covered text was stored from 16 of 49 files,** with exit code 0 and no warning. The files were made by hand, and Poppler or LibreOffice drew each of the 16 with the word unreadable. Three others showed it, and were rightly stored.
 
 | Format | The word was | Cause |
 | --- | --- | --- |
