@@ -93,7 +93,7 @@ impl Piece {
 pub(super) struct Route {
     /// Both go on for a block past the segment's end.
     wanted: FixedBitSet,
-    /// The quads that no piece reaches into from before: those that begin a zone, or a sketch's full cells.
+    /// The quads that no piece reaches into from before: those that begin a zone, or another kind of a sketch's cells.
     cuts: FixedBitSet,
     /// The first `count` ascend, and copies of the last follow them.
     quads: Vec<u32>,
@@ -125,7 +125,8 @@ impl Route {
         self.cuts.clear();
         self.cuts.grow(quads + 64);
         self.cuts.union_with(plan.lengths.zone_starts());
-        self.cuts.extend(plan.sketches.iter().map(|own| own.sketch.first_full_quad()));
+        self.cuts
+            .extend(plan.sketches.iter().flat_map(|own| own.sketch.changes()).filter(|&quad| quad < quads));
     }
 
     /// How many quads it has in all.

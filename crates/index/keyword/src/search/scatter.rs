@@ -11,12 +11,14 @@ use super::{
     window::Window,
 };
 use crate::{
-    encoding::ones,
+    encoding::{ones, prefetch},
     postings::{BLOCK, CLASSES, LAST_CLASS, Line, QUAD_ROWS},
 };
 
 /// The postings that are added between two tests for the end.
 const STEP: usize = 8;
+/// The lines that memory delivers in the time of one such step.
+const LINES_A_STEP: usize = 4;
 /// With fewer postings than this for each quad, clearing their sums is quicker than clearing all.
 const FEW_TO_CLEAR: usize = 24;
 /// With more rows than this sought in a piece, one pass over its postings is quicker than a search for each.
@@ -146,15 +148,23 @@ impl Scatter {
         })
     }
 
-    /// Adds the current piece's bounds to the sums.
+    /// Adds the current piece's bounds to the sums. Memory has little to do meanwhile, so it starts loading as many of
+    /// some `coming` lines as that leaves time for.
     #[inline(always)]
-    pub fn add(&mut self) {
+    pub fn add<'l>(&mut self, coming: impl Iterator<Item = &'l [Line]>) {
         let count = self.taken();
-        if count > 0 {
-            self.bounds[count..][..STEP].fill(0);
-            let padded = count.next_multiple_of(STEP);
-            add_each(&mut self.sums, &self.offsets[self.start..][..padded], &self.bounds[..padded]);
+        if count == 0 {
+            return;
         }
+        self.bounds[count..][..STEP].fill(0);
+        let mut offsets = &self.offsets[self.start..].as_chunks().0[..count.div_ceil(STEP)];
+        let mut bounds = self.bounds.as_chunks().0;
+        for lines in coming {
+            let steps = offsets.len().min(lines.len() / LINES_A_STEP);
+            add_each::<true>(&mut self.sums, &offsets[..steps], bounds, lines);
+            (offsets, bounds) = (&offsets[steps..], &bounds[steps..]);
+        }
+        add_each::<false>(&mut self.sums, offsets, bounds, &[]);
     }
 
     /// Visits each posting's offset if its sum reaches what its slot needs. It clears the sums if `CLEARS`, and then
@@ -249,8 +259,16 @@ impl Scatter {
 }
 
 #[inline(never)]
-fn add_each(ByOffset(sums): &mut ByOffset, offsets: &[u16], bounds: &[u8]) {
-    for (offsets, bounds) in offsets.as_chunks::<STEP>().0.iter().zip(bounds.as_chunks::<STEP>().0) {
+fn add_each<const FETCHES: bool>(
+    ByOffset(sums): &mut ByOffset,
+    offsets: &[[u16; STEP]],
+    bounds: &[[u8; STEP]],
+    lines: &[Line],
+) {
+    for (step, (offsets, bounds)) in offsets.iter().zip(bounds).enumerate() {
+        if FETCHES {
+            (0..LINES_A_STEP).for_each(|line| prefetch(lines, LINES_A_STEP * step + line));
+        }
         for (&offset, &bound) in offsets.iter().zip(bounds) {
             let sum = &mut sums[usize::from(offset)];
             let is_over;

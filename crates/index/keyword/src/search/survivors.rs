@@ -57,8 +57,7 @@ impl Survivors {
             sketch.prefetch_row(all[(at + AHEAD).min(all.len() - 1)].row);
             let Alive { row, slack, piece } = all[at];
             let shares = window.shares(piece as usize);
-            let [peak, own] =
-                [sketch.peak(row), sketch.reading(row).class()].map(|it| shares[usize::from(it)]);
+            let [peak, own] = [sketch.peak(row), sketch.class(row)].map(|it| shares[usize::from(it)]);
             let slack = slack - weight * if peak > own { peak - own } else { 0.0 };
             all[left.min(at)] = Alive { row, slack, piece };
             left += usize::from(slack >= 0.0);

@@ -9,7 +9,7 @@
 
 use tidemark_segment::Origin;
 
-use super::lengths::{LIMITS, step_rows};
+use super::lengths::LIMITS;
 use crate::{bm25::Damping, postings::QUAD_ROWS};
 
 /// A smaller segment has too few quads in a band for a filter to pass over any.
@@ -17,6 +17,8 @@ pub(super) const LEAST_TILED_ROWS: usize = 1 << 16;
 /// A band's longest rows have about this many times the damping of its shortest. Wider bands have finer tiles and looser
 /// bounds: see `journal/keyword-tiles.md`.
 const BAND_DAMPING: f32 = 1.15;
+/// Bands are multiples of a step, of which a segment has at least 16. It is no longer than what a search adds up at once.
+const MOST_STEP_ROWS: usize = 16 * QUAD_ROWS as usize;
 /// The longest rows differ most, and a pasted paragraph's best are among them. So their bands may be this small.
 const LEAST_BAND_ROWS: usize = 2 * QUAD_ROWS as usize;
 /// A band of `n` quads has about `sqrt(n)` times this many slabs.
@@ -28,7 +30,7 @@ pub type SortKeys = Vec<Vec<[u32; 2]>>;
 /// Takes rows in the order of their `lengths`.
 pub(super) fn tile(origins: &mut [Origin], lengths: &[u32], keys: &SortKeys) {
     let damping = Damping::new(lengths.len() as u64, lengths.iter().copied().map(u64::from).sum());
-    let usual_step = step_rows(lengths.len());
+    let usual_step = 1 << (lengths.len() / 16).min(MOST_STEP_ROWS).ilog2();
     let mut start = 0;
     while let Some(&shortest) = lengths.get(start) {
         let alike = lengths.partition_point(|&own| damping.of(own) <= BAND_DAMPING * damping.of(shortest));

@@ -1,10 +1,11 @@
 //! Scores and rankings of plain words.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
 
+use fixedbitset::{Block, FixedBitSet};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_keyword::{Instructions, Ranking, Source, search};
-use tidemark_segment::{Collector, Scored, Stopped};
+use tidemark_segment::{Collector, GROUP_ROWS, RowFilter, Scored, Stopped};
 use tidemark_text::{Query, Statistics, Syntax, Term, words};
 
 use crate::support::*;
@@ -309,7 +310,7 @@ fn a_large_segment_ranks_as_an_unpruned_search_does() {
 #[test]
 fn tfs_that_a_sketch_only_bounds_are_scored_exactly() {
     let random = &mut StdRng::seed_from_u64(5);
-    // The first two words keep their empty cells, the third has a bitmap, and the last has blocks.
+    // The first two words have full cells, the third has coarse ones, and the last has blocks.
     let shares = [0.9, 0.3, 0.1, 0.019];
     let mut text = |_| {
         let mut run = |(word, &share)| {
@@ -329,5 +330,64 @@ fn tfs_that_a_sketch_only_bounds_are_scored_exactly() {
             assert_eq!(searcher.best_with(instructions, &query, &statistics, None, 30), all[..30]);
         }
         searcher.floor.set(0.0);
+    }
+}
+
+/// Some rows, which says what groups of rows they are in.
+struct Grouped {
+    rows: FixedBitSet,
+    groups: FixedBitSet,
+}
+
+impl RowFilter for Grouped {
+    fn share(&self) -> f32 {
+        self.rows.share()
+    }
+    fn groups(&self) -> Option<&FixedBitSet> {
+        Some(&self.groups)
+    }
+    fn listing_cost(&self) -> f32 {
+        self.rows.listing_cost()
+    }
+    fn list(&self, rows: Range<u32>, passing: &mut Vec<u32>) {
+        self.rows.list(rows, passing);
+    }
+    fn test(&self, rows: &[u32], passed: &mut [bool]) {
+        self.rows.test(rows, passed);
+    }
+    fn sift(&self, first_row: u32, blocks: &mut [Block]) -> bool {
+        self.rows.sift(first_row, blocks)
+    }
+}
+
+/// With one length, a segment is one zone, so a piece takes the groups that are left from as far as it can reach.
+#[test]
+fn groups_with_gaps_of_any_size_between_them_lose_no_row() {
+    let random = &mut StdRng::seed_from_u64(11);
+    let texts = Vec::from_iter((0..200_300).map(|_| random_text(random, 300, 4)));
+    let (parts, visible) = (one_segment(&texts), vec![true; texts.len()]);
+    let searcher = Searcher::new(&parts, &visible);
+    let count = texts.len().div_ceil(GROUP_ROWS as usize);
+    for (of_groups, of_rows) in [(0.9, 1.0), (0.5, 0.3), (0.2, 1.0), (0.1, 0.003), (0.2, 0.001)] {
+        let mut groups = FixedBitSet::with_capacity(count);
+        groups.extend((0..count).filter(|&group| random.random_bool(of_groups) || group + 1 == count));
+        let mut rows = FixedBitSet::with_capacity(texts.len());
+        rows.extend(
+            (0..texts.len()).filter(|row| groups[row / GROUP_ROWS as usize] && random.random_bool(of_rows)),
+        );
+        let mut passes = vec![false; texts.len()];
+        rows.ones().for_each(|row| passes[parts[0].documents[row]] = true);
+        let filter = Grouped { rows, groups };
+        for words in [1, 2, 5, 30] {
+            let query = plain(&random_text(random, 300, words));
+            let (statistics, all) = (searcher.statistics(&query), searcher.best(&query, usize::MAX));
+            let expected = Vec::from_iter(all.into_iter().filter(|hit| passes[hit.0]).take(40));
+            for instructions in Instructions::available() {
+                searcher.floor.set(expected.last().map_or(0.0, |last| last.1));
+                let hits = searcher.best_under(instructions, &query, &statistics, &[Some(&filter)], 40);
+                assert_eq!(hits, expected, "{query:?} in {of_groups} of the groups, with {instructions:?}");
+            }
+            searcher.floor.set(f32::NEG_INFINITY);
+        }
     }
 }

@@ -213,9 +213,9 @@ impl Kernels for Avx2 {
     }
 
     #[inline(always)]
-    fn zeros(self, needs: &[u8; SLOTS]) -> u16 {
+    fn zeros(self, bytes: &[u8; 16]) -> u16 {
         // SAFETY: the features are present.
-        unsafe { _mm_movemask_epi8(_mm_cmpeq_epi8(transmute!(*needs), _mm_setzero_si128())) as u16 }
+        unsafe { _mm_movemask_epi8(_mm_cmpeq_epi8(transmute!(*bytes), _mm_setzero_si128())) as u16 }
     }
 
     #[inline(always)]

@@ -168,8 +168,8 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn zeros(self, needs: &[u8; SLOTS]) -> u16 {
-        Avx2.zeros(needs)
+    fn zeros(self, bytes: &[u8; 16]) -> u16 {
+        Avx2.zeros(bytes)
     }
 
     #[inline(always)]

@@ -12,6 +12,8 @@ const PROBE_COST: usize = 7;
 const KEEP_COST: usize = 18;
 /// A swept sketch's bounds are rounded up, and a probed one's are not. That adds to the finalists a share of about this cost.
 const ROUNDING_COST: usize = 15;
+/// More finalists than this in a quad are near copies, which no bound tells apart.
+const MOST_BY_ROUNDING: usize = 4;
 /// With one fewer swept of `n` sketches, about `1 + GROWTH / n` times as many rows stay alive, up to the most.
 const GROWTH: usize = 12;
 const MOST_GROWTH: usize = 5;
@@ -27,7 +29,7 @@ pub(super) fn choose(
     let is_worth_sweeping = |place: usize, before: usize, after: usize| {
         let sweeping = quads
             * if plan.sketches[place].sketch.is_full_at(next_quad) { FULL_COST } else { COARSE_COST }
-            + alive[alive.len() - 1] * ROUNDING_COST;
+            + alive[alive.len() - 1].min(MOST_BY_ROUNDING * quads) * ROUNDING_COST;
         before * PROBE_COST + (before - after) * KEEP_COST > sweeping
     };
     let more = (1..alive.len()).rfind(|&at| is_worth_sweeping(swept + at - 1, alive[at - 1], alive[at]));

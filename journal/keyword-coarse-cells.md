@@ -1,0 +1,71 @@
+# Coarse cells, and a sweep by rows
+
+**Problem.** The keyword stage took 3.5 ms on Zen 5 and 7.2 on Zen 3, for two partitions of ten million. Without AVX-512 it had never been
+tuned. Sketches were also a tenth of the keyword index: 122 bytes a document.
+
+**Decision.** A sketch's cell is half a byte where few rows have the word, and a byte elsewhere. Only words with a bitmap have one. The sweep
+keeps single rows alive, so later sketches cost a probe for each row. [The keyword index](../docs/internals/keyword-index.md) describes it.
+Every result has the same bits as before.
+
+## Results
+
+Six million documents in 21 segments, one thread's CPU time, the old and the new code taking turns in one process. The Zen 3 was heavily loaded.
+Each figure is the old time over the new.
+
+| Search | Zen 3, AVX2 | Zen 4, AVX-512 |
+| --- | --- | --- |
+| Words, with the workload's filters | 1.3 (1,263 to 930 µs at best) | 0.93-1.0 |
+| Pasted paragraphs | 1.5 (7.9 to 5.2 ms; p99 20.3 to 14.6) | 1.04-1.10 |
+| No filter; a court; years; both | 1.38; 1.17; 1.22; 1.05-1.10 | A court: 1.0 |
+| One word | 0.85 (152 to 180 µs) | 0.75 (178 to 235 µs) |
+| Two to four words | 1.06-1.25 | 0.8 (361 to 467 µs) |
+| Connectors and citations | 1.0 | |
+| Texts of 1,000 words: words; paragraphs | 1.04; 1.13 | |
+| Words that 50,000 near copies among a million all have | 0.8 | |
+
+| Elsewhere | Before | After |
+| --- | --- | --- |
+| The stage in a store of two million under writes, Zen 3, three runs | 931, 985, 995 µs | 800, 871, 858 |
+| The stage on a cluster with AVX-512 | 4.5 ms | 4.4 |
+| Sketches, bytes a document | 122 | 62 |
+| Writing them, µs a row | 0.30 | 0.16 |
+
+**So with AVX-512 this saves space and no time**, and the shortest searches lose a tenth of a millisecond. With AVX2 a Zen 4 is now within 6% of that.
+
+## The race that came first
+
+The [prototype of runs and planes](keyword-tiers.patch) was to be built if it gave 1.4 on Zen 3. On 6.5 million documents and three seeds, the mix gave 1.32,
+1.31 and 1.31: words 1.43, paragraphs 1.34-1.40, connectors 1.15-1.19. It was not built.
+
+## What each step gave
+
+| Step | Gain |
+| --- | --- |
+| Coarse cells for all but the commonest words | Words 1.18, paragraphs 1.06. Among long texts most cells had several rows, so paragraphs had 2,797 finalists |
+| Full cells among long texts | 1.32 and 1.45, with 1,331 finalists |
+| Counting the rows that only rounding keeps alive, when choosing how many sketches to sweep | Paragraphs 12% |
+| Narrower bands of length among long texts | 1,200 finalists became 980 |
+| Asking for swept lines while the sparse lists are added | Paragraphs 7%, and 15% at p99. Words nothing |
+| Asking for a few probes ahead | 2-5% |
+| Listing live rows without a branch | 4% |
+| Pieces with gaps, for filters by court | 3-5%. The pieces halved, and I had expected 30% |
+| Passing over a piece that a short query's lists can't lift | One word: 18% |
+
+## What went wrong
+
+- **One point at which a sketch turned from coarse to full.** Near copies lie together, anywhere in a segment, and have the same words in every row. Their cells were coarse
+  and each bounded four rows, so all became finalists: 4.8 times dearer for words, 5.8 for paragraphs. No corpus of mine had shown it. A bit for each *step* of a segment, a cap on
+  the rounding term, and reading finalists' cells in vectors brought that to 1.24 and 1.08.
+- **Tuning on one processor.** The first version gained 1.32 with AVX2 and lost 6% with AVX-512, where the old loop already waited for memory.
+- **No gain:** real loads in place of prefetches, a list of the next piece's addresses, a longer fixed copy in the cursor, other limits for crowded conditions, and their prefetch distances.
+- **Sweeping segments from 32,000 rows on** gave 4% for courts alone, and was dropped.
+- **[Reading a filter's columns ahead](keyword-filter-lookahead.patch)** gave 3% for dates and nothing for courts. A filter's set-up is about 1% of a search, and the statistics were 0.08% of a shard's profile.
+
+## What stands in the way
+
+| Limit | Measured |
+| --- | --- |
+| Memory | The sweep reads 23,000 lines for words and 170,000 for a paragraph, from many streams. On Zen 4 each takes 12-14 ns. On Zen 3 a line of a single stream takes 3-4 ns, and a random one 8 |
+| Sparse lists | Adding a posting takes 0.6-0.7 ns, and unpacking it twice that. Words have 91,000 postings and paragraphs 640,000 |
+| The threshold | Knowing the final one from the start gives only 1.12 |
+| Conditions | Their profile is flat: narrowing 32%, scores 23%, positions 17%, opening lists 14%. Narrowing takes 970 µs against a roofline of 510. Citations' p99 is as it was |
