@@ -41,6 +41,19 @@ The rules were tuned on quarters 1 and 2. Quarter 0 was run once before the fixe
 | Citing opinions of 100 cases that agree | 1,233 of 1,234 | 1,301 of 1,303 |
 | A brief with 100 citations, at worst | 0.43 s | 0.57 s |
 
-The changed word that passed was in a running head. The invented citation that passed was `State of Mississippi v. Addison`, for the title `Commonwealth v. Addison`. That was fixed afterwards, with a test, and the benchmark was not run again.
+The changed word that passed was in a running head. The invented citation that passed was `State of Mississippi v. Addison`, for the title `Commonwealth v. Addison`. That was fixed afterwards, with a test.
+
+Two later runs took drafts of 1965-1984, which no rule had met. The first found an invented citation: `Caldwell v. Richard Miller`, for `C.L. Norvell, Sheriff, St. Lucie Jail v. Richard Miller`.
+Any word with a dot or an apostrophe could stand for any name that had its letters in order, so `St.` was `Stewart` too. Initials, known abbreviations and forms of under three letters no longer can.
+
+| `--years 1965 1984` | `--quarter 2 --seed 77`, before that fix | `--quarter 1 --seed 78`, after it |
+| --- | --- | --- |
+| Real quotations found | 943 of 1,008 (93.6%) | 949 of 1,002 (94.7%) |
+| Found with one word changed | 0 of 1,007 | 0 of 1,002 |
+| Invented citations found | 1 of 3,000 | 0 of 6,000 |
+| Right pages called wrong | 2 of 877 | 1 of 886 |
+| Real citations called misnamed | 1.67% | 1.58% |
+| Citing opinions of 100 cases that agree | 1,352 of 1,353 | Not run |
+| A brief with 100 citations, at worst | 0.43 s | 0.89 s, in a debug build |
 
 Only the Supreme Court's opinions were measured, and no lawyer's brief. The quotations are those that a citation follows at once. How good the hits of `like` are was not measured.

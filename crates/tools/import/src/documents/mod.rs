@@ -18,7 +18,7 @@ pub struct Leniency {
     /// Leave out covered text, and pages with no text to read
     #[arg(long)]
     pub allow_gaps: bool,
-    /// Read a Word file as if its tracked changes were accepted
+    /// Read a Word file as if its tracked changes were accepted, whatever shapes lie over it
     #[arg(long)]
     pub accept_changes: bool,
 }
@@ -134,9 +134,10 @@ impl Colour {
     const BLACK: Self = Self([0.0; 3]);
     const WHITE: Self = Self([1.0; 3]);
 
-    /// Whether text in one colour can't be read on the other.
+    /// Whether text in one colour can't be read on the other. A printer's black is not a screen's.
     fn is_like(self, other: Self) -> bool {
         self.0.iter().zip(other.0).all(|(own, other)| (own - other).abs() < 0.12)
+            || (self.is_dark() && other.is_dark())
     }
 
     fn is_dark(self) -> bool {

@@ -39,6 +39,13 @@ fn covered_text_refuses_its_file_names_its_page_and_is_never_given() {
     let drawn = [
         format!("{secret} {BAR} re f"),
         format!("{BAR} re f {secret}"),
+        format!("0 0 0 1 k {BAR} re f 0 g {secret}"),
+        format!("q {BAR} re W n /Black sh Q {secret}"),
+        format!(
+            "{secret} 1.5 w {}",
+            String::from_iter((696..710).map(|y| format!("198 {y} m 268 {y} l S ")))
+        ),
+        format!("{secret} BT /Signs 20 Tf -2 Tc 197 697 Td (nnnnn) Tj ET"),
         format!("{secret} 1 g {BAR} re f"),
         format!("{secret} 1 0 0 rg {BAR} re f"),
         format!("{secret} 0 0 0 1 k 198 696 m 268 696 l 268 710 l 198 710 l f"),
@@ -63,6 +70,7 @@ fn covered_text_refuses_its_file_names_its_page_and_is_never_given() {
         format!("{} 3 Tr {secret} {BAR} re f", scan(true)),
     ];
     let annotated = [
+        "/Subtype /Square /Rect [198 696 268 710] /C [0] /BS << /W 7 >>",
         "/Subtype /Redact /Rect [198 696 268 710]",
         "/Subtype /Square /Rect [198 696 268 710] /IC [0 0 0]",
         "/Subtype /Highlight /Rect [0 0 1 1] /QuadPoints [198 710 268 710 198 696 268 696] /C [0]",
@@ -96,6 +104,10 @@ fn marks_that_leave_text_readable_refuse_nothing() {
         format!("{secret} /Half gs {BAR} re f"),
         format!("{BAR} re f 1 g {secret}"),
         format!("{secret} {BAR} re S"),
+        format!(
+            "{secret} {}",
+            String::from_iter((0..8).map(|it| format!("{0} 690 m {0} 720 l S ", 201 + 5 * it)))
+        ),
         format!("{secret} 198 703 70 1 re f"),
         format!("{secret} {BAR} re 190 690 90 30 re f*"),
         format!("{secret} 0 0 10 10 re W n {BAR} re f"),
@@ -168,6 +180,19 @@ fn ruled_paper_loses_its_numbers_and_footnotes_follow_a_rule() {
     ];
     let expected = "Case 1:20-cv-00417\n\nThe officer had no warrant.³ He paid\n12 dollars, and he claims quali-\n\n——————\n3 See the record.\n\n2";
     assert_eq!(text(content.concat()), expected);
+}
+
+#[test]
+fn numbered_lines_of_prose_lose_their_numbers_and_a_tables_rows_keep_theirs() {
+    let page = |words: &str| {
+        let row = |number: u32| {
+            line(50, 700 - 14 * number - number / 5 * 9, 12, &number.to_string())
+                + &line(90, 700 - 14 * number - number / 5 * 9, 12, words)
+        };
+        text(String::from_iter((1..=12).map(row)))
+    };
+    assert!(!page("and so it runs on").contains(char::is_numeric));
+    assert!(page("Letter from counsel").ends_with("12 Letter from counsel"));
 }
 
 #[test]

@@ -28,7 +28,13 @@ pub fn pdf(pages: impl IntoIterator<Item = Page>) -> Vec<u8> {
     let forms = String::from_iter((0..FORMS).map(|form| format!("/X{form} {} 0 R ", 4 + form)));
     let font = "<< /Type /Font /Subtype /Type1 /BaseFont /Times-Roman /Encoding /WinAnsiEncoding >>";
     let states = "/Half << /ca 0.4 >> /Marker << /BM /Multiply >>";
-    let resources = format!("<< /Font << /F {font} >> /XObject << {forms} >> /ExtGState << {states} >> >>");
+    let black = "<< /FunctionType 2 /Domain [0 1] /C0 [0] /C1 [0.1] /N 1 >>";
+    let shading = format!(
+        "/Shading << /Black << /ShadingType 2 /ColorSpace /DeviceGray /Coords [0 0 612 0] /Function {black} >> >>"
+    );
+    let font = format!("{font} /Signs << /Type /Font /Subtype /Type1 /BaseFont /ZapfDingbats >>");
+    let resources =
+        format!("<< /Font << /F {font} >> /XObject << {forms} >> /ExtGState << {states} >> {shading} >>");
     let mut objects = vec!["<< /Type /Catalog /Pages 2 0 R >>".to_owned(), String::new(), resources];
     objects.extend((1..=FORMS).map(|next| {
         let keys = "/Type /XObject /Subtype /Form /BBox [0 0 612 792] /Resources 3 0 R";

@@ -152,13 +152,35 @@ fn hidden_runs_and_comments_are_left_out_and_blacked_out_runs_refuse_the_file() 
 }
 
 #[test]
-fn a_text_box_is_read_once_and_a_bare_shape_over_the_page_refuses_the_file() {
-    let shape = |inner: &str| {
+fn a_text_box_is_read_once_and_a_shape_that_may_hide_text_refuses_the_file() {
+    let float = |place: &str, wrap: &str, inner: &str| {
+        let anchor = format!(r#"<anchor {place}><extent cx="900000" cy="200000"/>{wrap}{inner}</anchor>"#);
         format!(
-            r#"<w:r><AlternateContent><Choice><anchor><extent cx="900000" cy="200000"/><wrapNone/><wsp><spPr><solidFill/></spPr>{inner}</wsp></anchor></Choice><Fallback>{inner}</Fallback></AlternateContent></w:r>"#
+            "<w:r><AlternateContent><Choice>{anchor}</Choice><Fallback>{inner}</Fallback></AlternateContent></w:r>"
         )
     };
-    let text_box = format!("<w:txbxContent>{}</w:txbxContent>", paragraph("", "Filed"));
-    assert_eq!(after_public(&shape(&text_box), &[]).unwrap().text, "Public.\n\nFiled");
-    assert!(after_public(&shape(""), &[]).unwrap_err().to_string().contains("a filled shape"));
+    let shape = |fill: &str, ink: &str| {
+        let words = format!(
+            "<w:txbxContent><w:p>{}</w:p></w:txbxContent>",
+            run(&format!(r#"<w:color w:val="{ink}"/>"#), "Filed")
+        );
+        format!(r#"<wsp><spPr><solidFill><srgbClr val="{fill}"/></solidFill></spPr>{words}</wsp>"#)
+    };
+    let (behind, over) = (r#"behindDoc="1""#, "<wrapNone/>");
+    let text = |xml: String| after_public(&xml, &[]).map(|it| it.text).map_err(|fault| fault.to_string());
+    assert_eq!(text(float("", "<wrapSquare/>", &shape("000000", "FFFFFF"))).unwrap(), "Public.\n\nFiled");
+    assert_eq!(text(float(behind, over, &shape("EEEEEE", "000000"))).unwrap(), "Public.\n\nFiled");
+    assert_eq!(text(float("", "<wrapSquare/>", &shape("FFFFFF", "FFFFFF"))).unwrap(), "Public.");
+    assert!(
+        text(float("", "<wrapSquare/>", &shape("000000", "000000"))).unwrap_err().contains("under a box")
+    );
+    for xml in [
+        float("", over, &shape("000000", "FFFFFF")),
+        float(behind, over, &shape("000000", "FFFFFF")),
+        float("", over, "<pic/>"),
+        float("", over, r#"<wsp><spPr><prstGeom prst="line"/><ln w="400000"/></spPr></wsp>"#),
+        r#"<w:r><w:pict><shape style="position:absolute;width:160pt;height:16pt" fillcolor="black"/></w:pict></w:r>"#.into(),
+    ] {
+        assert!(text(xml.clone()).unwrap_err().contains("a filled shape"), "{xml}");
+    }
 }

@@ -36,9 +36,17 @@ fn paint(annotation: &Dict, to_page: Affine) -> Option<(Vec<Area>, Ink)> {
         b"Redact" => Some((lines().or_else(whole)?, Ink::solid(Colour::BLACK))),
         _ if annotation.contains_key(b"AP") => None,
         b"Highlight" => Some((lines().or_else(whole)?, ink(b"C", BlendMode::Multiply)?)),
-        b"Square" | b"Circle" | b"Polygon" => Some((whole()?, ink(b"IC", BlendMode::Normal)?)),
+        b"Square" | b"Circle" | b"Polygon" if annotation.contains_key(b"IC") => {
+            Some((whole()?, ink(b"IC", BlendMode::Normal)?))
+        }
+        b"Square" | b"Circle" => {
+            let (width, outer) = (pen_width(annotation)?, whole()?[0].bounds);
+            let Rect { x0, y0, x1, y1 } = outer.inset(-width / 2.0);
+            let corners = [(x0, y0), (x1, y0), (x1, y1), (x0, y1), (x0, y0)].map(Point::from);
+            Some((vec![outline(&corners, width)], ink(b"C", BlendMode::Normal)?))
+        }
         b"FreeText" => Some((whole()?, ink(b"C", BlendMode::Normal)?)),
-        b"Ink" | b"Line" | b"PolyLine" => {
+        b"Ink" | b"Line" | b"PolyLine" | b"Polygon" => {
             let drawn = annotation.get::<Array>(b"InkList").unwrap_or_default();
             let drawn = drawn.filter_iter::<Array>().map(|numbers| self::points(&numbers, to_page));
             let strokes = drawn.chain(points(b"L")).chain(points(b"Vertices"));

@@ -1,6 +1,7 @@
 //! Records what a page draws, and in what order. Places are in points from its top left corner, as it is shown.
 
 use std::{
+    collections::HashMap,
     rc::Rc,
     sync::{
         Arc,
@@ -9,7 +10,7 @@ use std::{
 };
 
 use hayro_interpret::{
-    BlendMode, ClipPath, Context, Device, DrawMode, DrawProps, FillRule, Image, ImageDrawProps,
+    BlendMode, CacheKey, ClipPath, Context, Device, DrawMode, DrawProps, FillRule, Image, ImageDrawProps,
     InterpreterCache, InterpreterSettings, InterpreterWarning, Paint, SoftMask, TransformExt,
     font::{Glyph, GlyphRun},
     hayro_cmap::BfString,
@@ -21,13 +22,16 @@ use hayro_interpret::{
 use super::{
     annotations,
     coats::{Area, Clip, Coat, Ink, Picture},
+    samples::{Mask, is_block, mean_of},
 };
 use crate::{documents::Colour, source::markup::Font};
 
-/// Stands for a gradient, a pattern or a picture that was not decoded. It hides what is below it, and no usual text on it.
+/// Stands for a picture that was not decoded, and for letters that are filled with a pattern.
 const UNKNOWN_COLOUR: Colour = Colour([0.6, 0.4, 0.6]);
-/// A thinner line hides no letter.
-pub const THIN_POINTS: f64 = 2.5;
+/// A thicker line is no rule.
+const RULE_POINTS: f64 = 2.5;
+/// Nobody scribbles words out with a thinner pen.
+const LEAST_PEN_POINTS: f64 = 0.5;
 
 #[derive(Clone)]
 pub struct Letter {
@@ -75,8 +79,12 @@ pub struct Canvas {
     pub lacks_font: bool,
     decodes_pictures: bool,
     clip: Clip,
-    /// The opacity and blending of each open group.
-    groups: Vec<(f32, BlendMode)>,
+    /// The opacity, blending and mask of each open group.
+    groups: Vec<(f32, BlendMode, Option<Rc<Mask>>)>,
+    /// By the library's keys.
+    masks: HashMap<u128, Rc<Mask>>,
+    blocks: HashMap<u128, bool>,
+    curved_shapes: usize,
 }
 
 impl Canvas {
@@ -106,6 +114,21 @@ impl Canvas {
         Self { lacks_font: lacks_font.load(Relaxed), ..canvas }
     }
 
+    /// For something that is only sampled.
+    pub fn aside() -> Self {
+        Self { decodes_pictures: true, ..Self::default() }
+    }
+
+    pub fn colour_at(&self, point: Point, paper: Colour) -> Colour {
+        self.coats.iter().filter_map(|coat| coat.ink_at(point)).fold(paper, |below, ink| ink.over(below))
+    }
+
+    fn mask(&mut self, mask: Option<SoftMask>) -> Option<Rc<Mask>> {
+        mask.map(|mask| {
+            self.masks.entry(mask.cache_key()).or_insert_with(|| Rc::new(Mask::of(&mask))).clone()
+        })
+    }
+
     fn pictures(&self) -> impl Iterator<Item = Rect> {
         self.coats
             .iter()
@@ -118,10 +141,7 @@ impl Canvas {
     }
 
     pub fn curved_shapes(&self) -> usize {
-        let curved = |part: &&[PathEl]| {
-            part.iter().any(|step| matches!(step, PathEl::CurveTo(..) | PathEl::QuadTo(..)))
-        };
-        self.coats.iter().flat_map(|coat| coat.area.path.subpaths()).filter(curved).count()
+        self.curved_shapes
     }
 
     /// Whether more than specks differ from the paper.
@@ -130,8 +150,7 @@ impl Canvas {
         let colour = |step: u32| {
             let [x, y] = [step % STEPS, step / STEPS].map(|it| f64::from(it) / f64::from(STEPS));
             let point = within.origin() + Vec2::new(x * within.width(), y * within.height());
-            let inks = self.coats.iter().filter_map(|coat| coat.ink_at(point));
-            inks.fold(Colour::WHITE, |below, ink| ink.over(below))
+            self.colour_at(point, Colour::WHITE)
         };
         (0..STEPS * STEPS).filter(|&step| colour(step).0.iter().any(|&part| part < 0.7)).nth(15).is_some()
     }
@@ -142,7 +161,7 @@ impl Canvas {
             let [red, green, blue, opacity] = colour.to_rgba().components();
             (ink.colour, ink.opacity) = (Colour([red, green, blue]), opacity);
         }
-        for &(opacity, blend) in self.groups.iter().rev() {
+        for &(opacity, blend, _) in self.groups.iter().rev() {
             ink.opacity *= opacity;
             ink.blend = if ink.blend == BlendMode::Normal { blend } else { ink.blend };
         }
@@ -156,16 +175,24 @@ impl Canvas {
 
 impl<'a> Device<'a> for Canvas {
     fn draw_path(&mut self, path: &BezPath, props: DrawProps<'a>, mode: &DrawMode) {
-        let (ink, placed) = (self.ink(Some(&props.paint), props.blend_mode), props.transform * path);
+        let (mut ink, placed) = (self.ink(Some(&props.paint), props.blend_mode), props.transform * path);
         let bounds = placed.bounding_box();
-        if bounds.height() < THIN_POINTS && !ink.colour.is_like(Colour::WHITE) {
+        if let Paint::Pattern(pattern) = &props.paint {
+            let (colour, opacity) = mean_of(pattern, bounds.inflate(0.5, 0.5));
+            (ink.colour, ink.opacity) = (colour, ink.opacity * opacity);
+        }
+        if bounds.height() < RULE_POINTS && !ink.colour.is_like(Colour::WHITE) {
             self.rules.push(bounds);
         }
         if let DrawMode::Fill(rule) | DrawMode::FillAndStroke(rule, _) = mode {
+            let is_curved = |part: &&[PathEl]| {
+                part.iter().any(|step| matches!(step, PathEl::CurveTo(..) | PathEl::QuadTo(..)))
+            };
+            self.curved_shapes += placed.subpaths().filter(is_curved).count();
             self.paint(Area::new(&placed, *rule), ink, None);
         }
         if let DrawMode::Stroke(pen) | DrawMode::FillAndStroke(_, pen) = mode
-            && f64::from(pen.line_width) * props.transform.spectral_norm() >= THIN_POINTS
+            && f64::from(pen.line_width) * props.transform.spectral_norm() >= LEAST_PEN_POINTS
         {
             let style = kurbo::Stroke::new(pen.line_width.into()).with_caps(pen.line_cap);
             let tolerance = 0.25 / props.transform.spectral_norm();
@@ -183,6 +210,11 @@ impl<'a> Device<'a> for Canvas {
         };
         let is_wordperfects =
             font.is_some_and(|name| name.replace(['-', ' '], "").contains("WPTypographicSymbols"));
+        let masks = Vec::from_iter(
+            self.mask(props.soft_mask.clone())
+                .into_iter()
+                .chain(self.groups.iter().filter_map(|it| it.2.clone())),
+        );
         let (first, mut widths) = (self.letters.len(), Vec::new());
         for glyph in run.glyphs() {
             let placed = props.transform * glyph.transform();
@@ -198,13 +230,25 @@ impl<'a> Device<'a> for Canvas {
             if is_wordperfects {
                 text = Font::WordPerfect.drawn(&text).unwrap_or(text);
             }
+            let key = match &**glyph {
+                Glyph::Outline(glyph) => glyph.identifier().glyph_key(),
+                Glyph::Type3(glyph) => glyph.cache_key(),
+            };
+            let width = widths[widths.len() - 1];
+            if ink.is_some()
+                && *self.blocks.entry(key).or_insert_with(|| is_block(glyph, width, &props.paint))
+            {
+                text = BLOCK.into();
+            }
+            let shown: f32 =
+                masks.iter().map(|mask| mask.opacity_at(origin + advance / 2.0 + up * 0.3)).product();
+            let ink = ink.map(|ink| Ink { opacity: ink.opacity * shown, ..ink });
             let (clip, coats_below) = (self.clip.clone(), self.coats.len());
             self.letters.push(Letter { text, origin, advance, up, ink, clip, coats_below });
         }
         let is_drawing = matches!(run.glyphs().first().map(|it| &**it), Some(Glyph::Type3(_)));
         fit(&mut self.letters[first..], &widths, is_drawing);
-        // A row of black squares can be typed over words.
-        let blocks = self.letters[first..].iter().filter(|letter| ["█", "■", "▇"].contains(&&*letter.text));
+        let blocks = self.letters[first..].iter().filter(|letter| letter.text == BLOCK);
         for (block, ink) in Vec::from_iter(
             blocks.filter_map(|it| Some((Rect::from_points(it.origin, it.at(1.0, 0.7)), it.ink?))),
         ) {
@@ -242,16 +286,17 @@ impl<'a> Device<'a> for Canvas {
         self.clip = self.clip.0.take().map(|link| link.1.clone()).unwrap_or_default();
     }
 
-    /// A mask is taken to let all of the group through.
+    /// A mask counts only for letters, so that no shape that may cover some is missed.
     fn push_transparency_group(
         &mut self,
         opacity: f32,
-        _: Option<SoftMask<'a>>,
+        mask: Option<SoftMask<'a>>,
         blend: BlendMode,
         _: bool,
         _: bool,
     ) {
-        self.groups.push((opacity, blend));
+        let mask = self.mask(mask);
+        self.groups.push((opacity, blend, mask));
     }
 
     fn pop_transparency_group(&mut self) {
@@ -259,6 +304,7 @@ impl<'a> Device<'a> for Canvas {
     }
 }
 
+const BLOCK: &str = "■";
 /// A glyph's units to the font's size.
 const EM: f64 = 1000.0;
 

@@ -44,44 +44,52 @@ pub fn text(words: Vec<Word>, canvas: &Canvas) -> String {
     text
 }
 
-/// The numbers of ruled paper count from 1 down a margin, at even steps, and need not be level with the text.
+/// Line numbers count from 1 down a margin. Those of ruled paper fill the page at even steps. A word processor's follow the lines
+/// of prose, which unlike a table's rows often begin in lower case.
 fn drop_line_numbers(words: &mut Vec<Word>, page_height: f64) {
     let number = |word: &Word| {
         let digits =
             (word.letters.len() <= 2).then(|| String::from_iter(word.letters.iter().map(|it| &*it.text)));
         digits?.parse::<usize>().ok()
     };
-    let numbers =
-        Vec::from_iter(words.iter().enumerate().filter_map(|(place, word)| Some((place, number(word)?))));
-    let column_from = |first: usize| {
-        let mut column = vec![first];
-        let is_next = |column: &[usize], &(place, value): &(usize, usize)| {
-            let (own, last) = (&words[place], &words[column[column.len() - 1]]);
-            let step = column.get(1).map(|&second| words[second].base - words[first].base);
-            let steps = step.map_or(0.8 * own.size..4.0 * own.size, |step| 0.8 * step..1.2 * step);
+    let numbers = Vec::from_iter(words.iter().filter_map(|word| Some((word, number(word)?))));
+    let column_from = |first| {
+        let mut column: Vec<&Word> = vec![first];
+        let is_next = |column: &[&Word], &(own, value): &(&Word, usize)| {
+            let last = column[column.len() - 1];
             value == column.len() + 1
                 && (own.right - last.right).abs() < own.size
-                && steps.contains(&(own.base - last.base))
+                && (0.8..6.0).contains(&((own.base - last.base) / own.size))
         };
-        while let Some(&(place, _)) = numbers.iter().find(|it| is_next(&column, it)) {
-            column.push(place);
+        while let Some(&(next, _)) = numbers.iter().find(|it| is_next(&column, it)) {
+            column.push(next);
         }
         column
     };
-    let is_ruling = |column: &Vec<usize>| {
-        let (first, last) = (&words[column[0]], &words[column[column.len() - 1]]);
+    let is_ruling = |column: &Vec<&Word>| {
+        let (first, last) = (column[0], column[column.len() - 1]);
+        let (height, step) = (last.base - first.base, (last.base - first.base) / (column.len() - 1) as f64);
+        let is_even = column.windows(2).all(|pair| (pair[1].base - pair[0].base - step).abs() < 0.2 * step);
+        let runs_on = |number: &&&Word| {
+            let line = words
+                .iter()
+                .filter(|it| (it.base - number.base).abs() < 0.3 * it.size && it.left > number.right);
+            line.min_by(|one, other| one.left.total_cmp(&other.left))
+                .is_some_and(|it| it.letters[0].text.starts_with(char::is_lowercase))
+        };
         let beside = || words.iter().filter(|word| (first.base..last.base).contains(&word.base));
-        let outermost = beside()
+        let outside = beside()
             .filter(|it| it.right < last.left)
             .count()
             .min(beside().filter(|it| it.left > last.right).count());
-        column.len() >= RULED_LINES
-            && last.base - first.base > 0.6 * page_height
-            && outermost < RULED_LINES / 2
+        let is_paper = column.len() >= RULED_LINES && is_even && height > 0.6 * page_height;
+        let is_prose =
+            || column.len() >= RULED_LINES / 2 && 3 * column.iter().filter(runs_on).count() >= column.len();
+        2 * outside < column.len() && (is_paper || is_prose())
     };
     let columns = numbers.iter().filter(|it| it.1 == 1).take(64).map(|it| column_from(it.0));
-    let (ruling, mut places) = (columns.filter(is_ruling).flatten().collect::<Vec<_>>(), 0..);
-    words.retain(|_| places.next().is_some_and(|place| !ruling.contains(&place)));
+    let ruling = Vec::from_iter(columns.filter(is_ruling).flatten().map(|word| word.rank));
+    words.retain(|word| !ruling.contains(&word.rank));
 }
 
 /// From top to bottom. Words whose baselines differ a little share a line, unless they stand above each other.

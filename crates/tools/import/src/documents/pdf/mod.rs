@@ -4,6 +4,7 @@ mod annotations;
 mod canvas;
 mod coats;
 mod layout;
+mod samples;
 mod sight;
 mod words;
 

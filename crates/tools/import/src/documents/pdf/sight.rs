@@ -15,6 +15,8 @@ use crate::documents::Colour;
 
 /// Where a letter is tested, in shares of its font's size above the baseline. A line that strikes it through meets one at most.
 const HEIGHTS: [f64; 3] = [0.1, 0.28, 0.46];
+/// The places lie on a slant, so that the same holds for a table's upright line.
+const SLANT: f64 = 0.6;
 /// Nobody reads smaller type.
 const LEAST_POINTS: f64 = 1.5;
 /// A page that pictures fill so far may have its OCR words drawn below them.
@@ -153,7 +155,12 @@ impl<'a> Strips<'a> {
         if letter.size() < LEAST_POINTS || !letter.size().is_finite() {
             return Sight::Unseen;
         }
-        let sights = HEIGHTS.map(|height| self.sight_at(letter, letter.at(0.5, height)));
+        let sights = HEIGHTS.map(|height| {
+            self.sight_at(
+                letter,
+                letter.at(0.5, height) + letter.up.turn_90() * (height - HEIGHTS[1]) * SLANT,
+            )
+        });
         let has = |(sight, least): &(Sight, usize)| sights.iter().filter(|it| *it == sight).count() >= *least;
         [(Sight::Shown, 2), (Sight::Ocr, 2), (Sight::Covered, 1)]
             .into_iter()

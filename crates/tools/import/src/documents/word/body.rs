@@ -7,14 +7,13 @@ use roxmltree::Node;
 use super::{
     attribute, child, name,
     numbering::Numbering,
+    shapes::may_cover,
     styles::{Look, Styles},
 };
 use crate::{documents::is_telling, source::markup::Font};
 
 const ADDED: [&str; 3] = ["ins", "moveTo", "cellIns"];
 const REMOVED: [&str; 3] = ["del", "moveFrom", "cellDel"];
-/// A thinner shape is a line. It is 4 points.
-const THIN_UNITS: f64 = 50_800.0;
 
 pub struct Writer<'s, 'a, 'i> {
     styles: &'s Styles<'a, 'i>,
@@ -222,48 +221,4 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
             }
         }
     }
-}
-
-/// Whether it is a filled shape in front of the text, which does not flow around it. One with words of its own counts only if
-/// they are what a redaction says.
-fn may_cover(shape: Node) -> bool {
-    let named = |wanted: &'static str| shape.descendants().filter(move |it| name(*it) == wanted);
-    let is_over_text = match name(shape) {
-        "anchor" => {
-            let is_thick = |key| {
-                child(shape, "extent").and_then(|it| attribute(it, key)?.parse().ok()) >= Some(THIN_UNITS)
-            };
-            let is_filled = |form: Node| {
-                let own = child(form, "spPr");
-                let has = |fill| own.is_some_and(|it| child(it, fill).is_some());
-                let is_line = own
-                    .and_then(|it| attribute(child(it, "prstGeom")?, "prst"))
-                    .is_some_and(|it| it == "line" || it.contains("Connector"));
-                let by_style = child(form, "style")
-                    .and_then(|it| attribute(child(it, "fillRef")?, "idx"))
-                    .is_some_and(|it| it != "0");
-                !is_line
-                    && !has("noFill")
-                    && (has("solidFill") || has("gradFill") || has("pattFill") || by_style)
-            };
-            !matches!(attribute(shape, "behindDoc"), Some("1" | "true"))
-                && child(shape, "wrapNone").is_some()
-                && is_thick("cx")
-                && is_thick("cy")
-                && named("wsp").any(is_filled)
-        }
-        "rect" | "roundrect" | "oval" => {
-            let style = attribute(shape, "style").unwrap_or_default().replace(' ', "");
-            let points = |key: &str| {
-                style.split(';').find_map(|it| it.strip_prefix(key)?.strip_suffix("pt")?.parse::<f64>().ok())
-            };
-            style.contains("position:absolute")
-                && !style.contains("z-index:-")
-                && !matches!(attribute(shape, "filled"), Some("f" | "false"))
-                && ["width:", "height:"].into_iter().all(|key| points(key).is_none_or(|it| it >= 4.0))
-                && child(shape, "wrap").and_then(|it| attribute(it, "type")).is_none_or(|it| it == "none")
-        }
-        _ => false,
-    };
-    is_over_text && !is_telling(&String::from_iter(named("t").filter_map(|it| it.text())))
 }

@@ -2,6 +2,7 @@
 
 mod body;
 mod numbering;
+mod shapes;
 mod styles;
 
 use std::io::{Cursor, Read};
@@ -124,10 +125,9 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
         None => {}
     }
     let has_gaps = !left_out.is_empty();
-    // Only a program that lays the page out can tell which words lie under it.
-    if let Some(places) = Places::of("paragraph", writer.boxes) {
+    if let Some(places) = Places::of("paragraph", writer.boxes).filter(|_| !leniency.accept_changes) {
         return Err(Fault::Unsupported(format!(
-            "{places}: a filled shape lies over the page, and may cover text. Remove it, or save the file as PDF"
+            "{places}: a filled shape or a picture lies on the page, and may cover text. Remove it, or save the file as PDF"
         )));
     }
     left_out

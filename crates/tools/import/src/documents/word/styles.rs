@@ -4,7 +4,7 @@ use std::{collections::HashMap, iter};
 
 use roxmltree::Node;
 
-use super::{attribute, child, is_on, name, value};
+use super::{attribute, child, is_on, name, shapes::Fill, value};
 use crate::{documents::Colour, source::markup::Font};
 
 /// Ends a circle of styles that are based on each other.
@@ -92,18 +92,21 @@ impl<'a, 'i> Styles<'a, 'i> {
         (look, font)
     }
 
-    /// Nothing, where a text box or a table's style may have any.
+    /// Nothing, where a text box's fill or a table's style may have any.
     fn background(&self, paragraph: Node<'a, 'i>) -> Option<Colour> {
         let own = self.paragraph_properties(paragraph).find_map(|it| child(it, "shd")).and_then(shade);
         let around = |node: Node<'a, 'i>| match name(node) {
-            "txbxContent" => Some(None),
             "tc" => child(node, "tcPr").and_then(|it| child(it, "shd")).and_then(shade).map(Some),
             "tbl" if self.of_table(node).flat_map(|it| it.descendants()).any(|it| name(it) == "shd") => {
                 Some(None)
             }
             "tbl" => child(node, "tblPr").and_then(|it| child(it, "shd")).and_then(shade).map(Some),
             "document" => child(node, "background").and_then(|it| colour(attribute(it, "color")?)).map(Some),
-            _ => None,
+            _ => match Fill::of(node)? {
+                Fill::Clear => None,
+                Fill::Of(colour) => Some(Some(colour)),
+                Fill::Unknown => Some(None),
+            },
         };
         own.or_else(|| paragraph.ancestors().find_map(around).unwrap_or(Some(Colour::WHITE)))
     }
@@ -122,7 +125,7 @@ fn shade(shading: Node) -> Option<Colour> {
 }
 
 /// Six hex digits, or a highlighter's name. Nothing for `auto` and `none`.
-fn colour(written: &str) -> Option<Colour> {
+pub fn colour(written: &str) -> Option<Colour> {
     let number = match written {
         "black" => 0x000000,
         "white" => 0xffffff,

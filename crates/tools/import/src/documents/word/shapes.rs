@@ -1,0 +1,114 @@
+//! Drawings that may hide text. Only a program that lays the page out can tell which words they meet.
+
+use roxmltree::Node;
+
+use super::{attribute, child, name, styles::colour};
+use crate::documents::Colour;
+
+/// A thinner shape or stroke is a line.
+const THIN_POINTS: f64 = 4.0;
+const UNITS_PER_POINT: f64 = 12_700.0;
+/// Those of Word's older way to draw.
+const OLD_SHAPES: [&str; 7] = ["shape", "rect", "roundrect", "oval", "polyline", "line", "image"];
+
+#[derive(Clone, Copy)]
+pub enum Fill {
+    Clear,
+    Of(Colour),
+    /// A picture, a gradient, or one of the theme's own colours.
+    Unknown,
+}
+
+impl Fill {
+    /// Nothing, unless the element is a shape.
+    pub fn of(shape: Node) -> Option<Self> {
+        match name(shape) {
+            "pic" => Some(Self::Unknown),
+            "wsp" => {
+                let by_style = || match child(shape, "style").and_then(|it| child(it, "fillRef")) {
+                    Some(fill) if attribute(fill, "idx") != Some("0") => Self::named_in(fill),
+                    _ => Self::Clear,
+                };
+                Some(child(shape, "spPr").and_then(Self::among).unwrap_or_else(by_style))
+            }
+            "line" => Some(Self::Clear),
+            old if !OLD_SHAPES.contains(&old) => None,
+            _ if child(shape, "imagedata").is_some() => Some(Self::Unknown),
+            _ if matches!(attribute(shape, "filled"), Some("f" | "false")) => Some(Self::Clear),
+            _ => {
+                let written =
+                    attribute(shape, "fillcolor").and_then(|it| it.split(' ').next()).unwrap_or("white");
+                let digits = written
+                    .strip_prefix('#')
+                    .filter(|it| it.len() == 3)
+                    .map(|it| String::from_iter(it.chars().flat_map(|it| [it; 2])));
+                Some(
+                    colour(digits.as_deref().unwrap_or(written.trim_start_matches('#')))
+                        .map_or(Self::Unknown, Self::Of),
+                )
+            }
+        }
+    }
+
+    fn among(properties: Node) -> Option<Self> {
+        properties.children().find_map(|fill| match name(fill) {
+            "noFill" => Some(Self::Clear),
+            "solidFill" => Some(Self::named_in(fill)),
+            "gradFill" | "pattFill" | "blipFill" | "grpFill" => Some(Self::Unknown),
+            _ => None,
+        })
+    }
+
+    fn named_in(fill: Node) -> Self {
+        // A colour with children is tinted or shaded.
+        let plain = fill.first_element_child().filter(|it| it.first_element_child().is_none());
+        let known = plain.and_then(|it| match attribute(it, "val")? {
+            "tx1" | "dk1" | "windowText" => Some(Colour::BLACK),
+            "bg1" | "lt1" | "window" => Some(Colour::WHITE),
+            other => colour(other),
+        });
+        known.map_or(Self::Unknown, Self::Of)
+    }
+}
+
+/// Whether the element floats, with no text flowing around it, and may make text unreadable. One that is behind the text, as all
+/// of a header's are, must be dark for that.
+pub fn may_cover(float: Node) -> bool {
+    let style = attribute(float, "style").unwrap_or_default().replace(' ', "");
+    let points = |written: &str| written.strip_suffix("pt")?.parse::<f64>().ok();
+    let units = |node: Option<Node>, key| Some(attribute(node?, key)?.parse::<f64>().ok()? / UNITS_PER_POINT);
+    let (is_behind, sides) = match name(float) {
+        "anchor" if child(float, "wrapNone").is_some() => (
+            matches!(attribute(float, "behindDoc"), Some("1" | "true")),
+            ["cx", "cy"].map(|key| units(child(float, "extent"), key)),
+        ),
+        _ if style.contains("position:absolute")
+            && float.parent().is_some_and(|it| name(it) != "group")
+            && child(float, "wrap").and_then(|it| attribute(it, "type")).is_none_or(|it| it == "none") =>
+        {
+            let side = |key| style.split(';').find_map(|it| points(it.strip_prefix(key)?));
+            (style.contains("z-index:-"), ["width:", "height:"].map(side))
+        }
+        _ => return false,
+    };
+    let is_behind = is_behind || float.ancestors().any(|it| ["hdr", "ftr"].contains(&name(it)));
+    let hides = |fill: Fill| match fill {
+        Fill::Clear => false,
+        Fill::Of(colour) => !is_behind || colour.is_dark(),
+        Fill::Unknown => !is_behind,
+    };
+    let has_area = sides.iter().all(|side| side.is_none_or(|it| it >= THIN_POINTS));
+    float.descendants().any(|part| {
+        let pen = units(Some(part).filter(|it| name(*it) == "ln"), "w")
+            .or_else(|| points(attribute(part, "strokeweight")?));
+        let form = child(part, "spPr").and_then(|it| attribute(child(it, "prstGeom")?, "prst"));
+        let is_line = form.is_some_and(|it| it == "line" || it.contains("Connector"));
+        // Ink from a pen is kept in another part.
+        (name(part) == "contentPart" && !is_behind)
+            || (pen >= Some(THIN_POINTS) && hides(Fill::among(part).unwrap_or(Fill::Of(Colour::BLACK))))
+            || (has_area
+                && !is_line
+                && child(part, "textpath").is_none()
+                && Fill::of(part).is_some_and(hides))
+    })
+}
