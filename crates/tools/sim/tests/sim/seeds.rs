@@ -3,10 +3,10 @@
 use std::process::{Command, Output};
 
 fn simulator(arguments: &[&str]) -> String {
-    let Output { status, stdout, .. } =
+    let Output { status, stdout, stderr } =
         Command::new(env!("CARGO_BIN_EXE_tidemark-sim")).args(arguments).output().unwrap();
     let printed = String::from_utf8(stdout).unwrap();
-    assert!(status.success(), "{printed}");
+    assert!(status.success(), "{status}\n{printed}{}", String::from_utf8_lossy(&stderr));
     printed
 }
 
