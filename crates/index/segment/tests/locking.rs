@@ -17,7 +17,6 @@ fn a_much_used_window_is_verified_again_only_after_another_program_has_used_its_
     let mut bytes = Vec::new();
     let mut out = SectionWriter::with_block_checksums(&mut bytes);
     out.section("rows", &vec![7; 5 * MIB]).unwrap();
-    out.section("lists", &[7; 8192]).unwrap();
     out.finish().unwrap();
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
@@ -36,9 +35,7 @@ fn a_much_used_window_is_verified_again_only_after_another_program_has_used_its_
 
     let guard = Arc::new(Guard::new(disk.clone()));
     let file = GuardedFile::open(&guard, "file").unwrap().unwrap();
-    let sections = Sections::of_file(file).unwrap();
-    sections.rank(&["rows"], &[]);
-    let (rows, lists) = (sections.paged("rows").unwrap(), sections.paged("lists").unwrap());
+    let rows = Sections::of_file(file).unwrap().paged("rows").unwrap();
     let verified_by_reading = |start: usize| {
         let before = guard.verified_bytes();
         page_in();
@@ -46,10 +43,6 @@ fn a_much_used_window_is_verified_again_only_after_another_program_has_used_its_
         guard.verified_bytes() - before
     };
     guard.fit_to_memory(u64::MAX);
-    let before = guard.verified_bytes();
-    page_in();
-    checked(|| lists.read_all().len());
-    assert_eq!(guard.verified_bytes(), before, "what searches sweep is locked before its first use");
     (0..150).for_each(|_| assert_eq!(verified_by_reading(MIB), 8192));
     guard.fit_to_memory(u64::MAX);
     assert_eq!([verified_by_reading(MIB), verified_by_reading(3 * MIB)], [0, 8192]);

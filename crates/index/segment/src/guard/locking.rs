@@ -3,7 +3,6 @@
 //! The kernel does not say which pages it has read again, so while pages keep coming in, a job must verify all that it
 //! reads. But a locked page is never read again. So the windows that jobs use most are locked, verified once, and then
 //! trusted until another program opens their file. That also keeps them from being evicted by a stream of colder pages.
-//! Lists, positions and dense rows go first if they all but fit, used or not: a phrase may need thousands of their pages at once.
 //! Without the right to lock memory, jobs verify all that they read. See journal/larger-than-memory.md.
 
 use std::{
@@ -21,7 +20,7 @@ use std::{
 use tidemark_env::disk::{lock_in_memory, unlock_in_memory};
 
 use super::{
-    Guard, GuardedFile, NEVER, Need,
+    Guard, GuardedFile, NEVER,
     file::{by_window, windows_of},
     paging::WINDOW_BYTES,
 };
@@ -50,13 +49,6 @@ impl Default for Window {
     fn default() -> Self {
         Self { uses: 0.into(), is_locked: false.into(), verified: NEVER.into() }
     }
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Allowance {
-    pub bytes: u64,
-    /// All that searches sweep comes before anything else.
-    pub swept_first: bool,
 }
 
 /// What one round of locking leaves for the next.
@@ -133,30 +125,16 @@ impl GuardedFile {
 }
 
 impl Guard {
-    /// Unlocks the windows that are no longer among the most wanted, and locks those that are.
-    pub(super) fn lock_most_used(
-        &self,
-        files: &[Arc<GuardedFile>],
-        allowance: Allowance,
-        rounds: &mut Rounds,
-    ) {
+    /// Unlocks the windows that are no longer among the most used, and locks those that are, up to `budget` bytes.
+    pub(super) fn lock_most_used(&self, files: &[Arc<GuardedFile>], budget: u64, rounds: &mut Rounds) {
         let checks = self.busy.checks.load(Relaxed);
-        let goes_first = |&(file, number): &(&GuardedFile, usize)| {
-            allowance.swept_first && file.is_needed(number, Need::Swept)
-        };
-        let has_news = checks.wrapping_sub(rounds.checks_at_last) >= ROUND_CHECKS;
-        let lacks_first = !rounds.has_warned
-            && windows_of(files).filter(goes_first).any(|(file, number)| !file.is_locked(number));
-        if !has_news && !lacks_first && locked_bytes(files) <= allowance.bytes {
+        if checks.wrapping_sub(rounds.checks_at_last) < ROUND_CHECKS && locked_bytes(files) <= budget {
             return;
         }
         rounds.checks_at_last = checks;
 
-        let (mut ranked, rest): (Vec<_>, Vec<_>) =
-            rank_by_use(files).into_iter().partition(|(_, window)| goes_first(window));
-        let count = ranked.len() + worth_locking(&rest);
-        ranked.extend(rest);
-        let (wanted, others) = ranked.split_at(count.min(allowance.bytes as usize / WINDOW_BYTES));
+        let ranked = rank_by_use(files);
+        let (wanted, others) = ranked.split_at(worth_locking(&ranked).min(budget as usize / WINDOW_BYTES));
         others.iter().for_each(|&(_, (file, number))| file.unlock(number));
         let mut new = 0;
         for &(_, (file, number)) in wanted {
@@ -175,11 +153,6 @@ impl Guard {
 
 pub(super) fn locked_bytes(files: &[Arc<GuardedFile>]) -> u64 {
     (windows_of(files).filter(|&(file, number)| file.is_locked(number)).count() * WINDOW_BYTES) as u64
-}
-
-pub(super) fn swept_bytes(files: &[Arc<GuardedFile>]) -> u64 {
-    let swept = windows_of(files).filter(|&(file, number)| file.is_needed(number, Need::Swept));
-    swept.map(|(file, number)| file.window_range(number).len() as u64).sum()
 }
 
 pub(super) fn unlock_all(files: &[Arc<GuardedFile>]) {
