@@ -97,6 +97,15 @@ fn millis(duration: Duration) -> u64 {
     duration.as_micros().div_ceil(1000) as u64
 }
 
+/// How many of some ascending commits are before this one. Each search asks dozens of times, mostly about one of the last few.
+fn count_before(all: &VecDeque<(Commit, Instant)>, commit: Commit) -> usize {
+    const RECENT: usize = 12;
+    match all.iter().rev().take(RECENT).position(|&(own, _)| own < commit) {
+        Some(later) => all.len() - later,
+        None => all.partition_point(|&(own, _)| own < commit),
+    }
+}
+
 impl History {
     pub fn newest(&self) -> PerIndex<CommitStamp> {
         self.timelines.map(|timeline| timeline.newest)
@@ -308,7 +317,7 @@ impl Timeline {
 
     /// The first moment at which the commit is known to have existed.
     fn present_at(&self, commit: Commit) -> Option<Instant> {
-        self.arrivals.get(self.arrivals.partition_point(|&(seen, _)| seen < commit)).map(|&(_, at)| at)
+        self.arrivals.get(count_before(&self.arrivals, commit)).map(|&(_, at)| at)
     }
 
     fn absent_at(&self, commit: Commit) -> Option<Instant> {
@@ -330,8 +339,7 @@ impl Ceilings {
 
     /// The last moment at which the commit is known not to have existed.
     fn absent_at(&self, commit: Commit) -> Option<Instant> {
-        let below = self.0.partition_point(|&(ceiling, _)| ceiling < commit);
-        below.checked_sub(1).map(|last| self.0[last].1)
+        count_before(&self.0, commit).checked_sub(1).map(|last| self.0[last].1)
     }
 }
 

@@ -27,7 +27,7 @@ use alive::Alive;
 pub use catalog::{Catalog, Span};
 pub use commit_list::CommitList;
 use fixedbitset::FixedBitSet;
-pub use gone::Gone;
+pub use gone::{Finds, Gone};
 pub use identities::{Keyed, Keys};
 use locator::Locator;
 use parking_lot::{Mutex, MutexGuard};

@@ -1,5 +1,7 @@
 //! The keyword stage.
 
+use std::sync::Arc;
+
 use fixedbitset::FixedBitSet;
 use tidemark_keyword::{Matches, Ranking, Source};
 use tidemark_requests::KeywordStage;
@@ -126,5 +128,9 @@ impl Ranking for KeywordCollector<'_, '_> {
 
     fn score_after(&self, ahead: usize) -> Option<f32> {
         self.best.score_after(ahead)
+    }
+
+    fn rows_to_skip(&self, source: usize) -> Option<Arc<FixedBitSet>> {
+        self.pass.rows_to_skip(source)
     }
 }

@@ -123,11 +123,15 @@ impl Listed<'_, '_> {
         let mut hopeful = Vec::new();
         for (place, segment) in segments.iter().enumerate() {
             let rows = conditions.candidates(place);
-            let first = hopeful.len();
+            let (first, gone) = (hopeful.len(), reader.gone_rows(segment));
+            let is_wanted = |row: u32, bound| {
+                range.contains(bound) && gone.as_ref().is_none_or(|it| !it.contains(row as usize))
+            };
             let own = bounds.split_off(..rows.len()).expect("each candidate has a bound");
             for (rows, bounds) in rows.chunks(GROUP).zip(own.chunks(GROUP)) {
                 if bounds.iter().fold(false, |any, bound| any | (bound >= range.start())) {
-                    for (&row, &at_most) in rows.iter().zip(bounds).filter(|(_, bound)| range.contains(bound))
+                    for (&row, &at_most) in
+                        rows.iter().zip(bounds).filter(|&(&row, bound)| is_wanted(row, bound))
                     {
                         hopeful.push(Hopeful {
                             at_most,

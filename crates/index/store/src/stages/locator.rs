@@ -7,18 +7,27 @@ use tidemark_core::Commit;
 use tidemark_vector::{CardQuery, RowId, RowLocator, Vectors};
 
 use super::cards::Deck;
-use crate::{segment, table::Ordinal, view::Reader};
+use crate::{
+    segment,
+    table::Ordinal,
+    view::{Reader, SealedEntries},
+};
 
 pub(super) struct Locator<'a> {
     reader: &'a Reader<'a>,
     /// A card rules out most rows with one cache miss, where finding and scoring the row takes three.
     cards: Option<(Guard<Arc<Deck>>, CardQuery)>,
+    sealed: Option<SealedEntries>,
 }
 
 impl<'a> Locator<'a> {
     pub fn new(reader: &'a Reader<'a>, query: &Vectors) -> Self {
         let deck = reader.store.cards.at(reader.view.at.dense);
-        Self { reader, cards: deck.map(|deck| (deck, CardQuery::new(query))) }
+        Self {
+            reader,
+            sealed: SealedEntries::of(reader),
+            cards: deck.map(|deck| (deck, CardQuery::new(query))),
+        }
     }
 }
 
@@ -31,6 +40,14 @@ impl RowLocator for Locator<'_> {
         let Some((deck, query)) = &self.cards else { return };
         let slots = Vec::from_iter(documents.iter().map(|&document| deck.slot(Ordinal(document))));
         query.bounds(&slots, self.reader.view.at.dense.0, all);
+    }
+
+    fn knows_sealed(&self) -> bool {
+        self.sealed.is_some()
+    }
+
+    fn is_sealed(&self, id: RowId) -> bool {
+        self.sealed.as_ref().is_some_and(|sealed| sealed.contains(id))
     }
 
     fn locate(&self, ids: &[RowId], rows: &mut dyn FnMut(usize, u32, u32)) {

@@ -9,10 +9,15 @@ use std::{ops::Range, sync::Arc};
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::{Commit, Index, PerIndex};
 use tidemark_segment::RowFilter;
-use tidemark_vector::{DenseSegment, Hopeful};
+use tidemark_vector::{DenseSegment, Hopeful, RowId};
 
-use super::Pass;
-use crate::{formats::IndexFormat, segment::Gone, store::with_index, table::Ordinal};
+use super::{Pass, Reader};
+use crate::{
+    formats::IndexFormat,
+    segment::{Finds, Gone, Segment},
+    store::with_index,
+    table::Ordinal,
+};
 
 /// Each row's life, and then its document, is asked for this many rows early.
 const AHEAD: usize = 32;
@@ -57,10 +62,40 @@ impl RowFilter for Remaining<'_> {
     }
 }
 
-impl<F: IndexFormat> Pass<'_, F> {
+/// Dense rows that are sealed though their own index still holds them, so that the table of cells has their entries. This tells
+/// them by what an entry says, which is far quicker than finding its row.
+pub struct SealedEntries {
+    /// By segment: its last commit, and the documents whose rows there are gone.
+    segments: Vec<(Commit, Arc<FixedBitSet>)>,
+}
+
+impl SealedEntries {
+    /// Nothing, if searches have found none.
+    pub fn of(reader: &Reader<'_>) -> Option<Self> {
+        let (segments, last_release) = (&reader.dense.snapshot.segments, reader.documents.last_release());
+        let known = |segment: &Segment<_>| segment.gone.documents_at(reader.view.at, last_release);
+        let last = segments.iter().rposition(|segment| known(segment).is_some())?;
+        let each = segments[..=last].iter().map(|it| (it.span().last, known(it).unwrap_or_default()));
+        Some(Self { segments: each.collect() })
+    }
+
+    #[inline]
+    pub fn contains(&self, id: RowId) -> bool {
+        let place = self.segments.iter().filter(|(last, _)| last.0 < id.born).count();
+        self.segments.get(place).is_some_and(|(_, documents)| documents.contains(id.document as usize))
+    }
+}
+
+impl Reader<'_> {
     /// Some of a segment's rows that are dead or sealed at the pinned commits.
+    pub fn gone_rows<F>(&self, segment: &Segment<F>) -> Option<Arc<FixedBitSet>> {
+        segment.gone.at(self.view.at, self.documents.last_release())
+    }
+}
+
+impl<F: IndexFormat> Pass<'_, F> {
     pub fn rows_to_skip(&self, segment: usize) -> Option<Arc<FixedBitSet>> {
-        self.segments[segment].gone.at(self.reader.view.at, self.reader.documents.last_release())
+        self.reader.gone_rows(&self.segments[segment])
     }
 
     /// Takes a row that the index does not hold at the view, and notes it if it has died.
@@ -94,11 +129,25 @@ impl<F: IndexFormat> Pass<'_, F> {
         let is_readable = |index| {
             with_index!(self.reader.store, index, |own| own.snapshot().check_readable(at[index]).is_ok())
         };
-        for (segment, rows) in self.segments.iter().zip(&self.weeded) {
-            if rows.len() >= Gone::LEAST_KEPT && Index::ALL.into_iter().all(is_readable) {
-                let is_doubted = |&row: &u32| documents.table.unusual.doubted.contains(segment.ordinal(row));
-                segment.gone.add(at, documents.last_release(), rows, rows.iter().any(is_doubted));
+        for (segment, mut rows) in self.segments.iter().zip(self.weeded) {
+            let is_doubted = |&row: &u32| documents.table.unusual.doubted.contains(segment.ordinal(row));
+            // Any search meets a few dead rows, and merges see to those. Withheld ones stay, and are dearer to judge.
+            if rows.len() < Gone::LEAST_KEPT {
+                rows.retain(|row| documents.table.unusual.withheld.count() > 0 && is_doubted(row));
             }
+            if rows.is_empty() || !Index::ALL.into_iter().all(is_readable) {
+                continue;
+            }
+            // A row that is still alive is its document's last in a segment that has ended.
+            let has_ended = F::INDEX == Index::Dense && segment.span().last <= at.dense;
+            let sealed = rows.iter().filter(|&&row| has_ended && segment.is_visible(row, at.dense));
+            let found = Finds {
+                from: at,
+                documents: sealed.map(|&row| segment.ordinal(row)).collect(),
+                doubted_at: if rows.iter().any(is_doubted) { at.keyword } else { Commit::NEVER },
+                rows,
+            };
+            segment.gone.add(found, documents.last_release());
         }
     }
 }

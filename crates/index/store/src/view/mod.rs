@@ -19,7 +19,7 @@ use std::sync::Arc;
 use arc_swap::Guard;
 pub use blanks::BlankTokens;
 pub use eligibility::{Eligibility, Pass, Taken, Verdict};
-pub use gone::Remaining;
+pub use gone::{Remaining, SealedEntries};
 pub use lag::RecentViews;
 use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
 use tidemark_requests::ReadError;

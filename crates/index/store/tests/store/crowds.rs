@@ -2,12 +2,15 @@
 
 use std::cell::Cell;
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{Index, View};
 use tidemark_env::MemoryDisk;
-use tidemark_store::Store;
+use tidemark_store::{Store, Tier};
+use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
 use crate::{
-    history::{Filing, History, Op, key, open, put},
+    doubts::{doubt, settle},
+    history::{DENSE_DIMS, Filing, History, Op, compact, key, open, put},
     queries::{Search, keys},
 };
 
@@ -96,4 +99,60 @@ fn a_sealed_crowd_of_keyword_rows_is_scored_only_once() {
         assert!(second + 5 <= first, "{first} and then {second}");
         assert_eq!(keys(&search.run(&store, whole).keyword), before);
     }
+}
+
+/// Searches learn of withheld rows a few at a time, and of a sealed crowd at once. The table of cells still has entries of both.
+#[test]
+fn what_searches_have_learnt_to_skip_changes_no_list_at_any_view() {
+    const DOCUMENTS: u32 = 6000;
+    let random = &mut StdRng::seed_from_u64(1);
+    let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+    let mut near =
+        |centre: f32| Vec::from_iter((0..DENSE_DIMS).map(|_| centre + random.random_range(-0.7..0.7)));
+    let is_in_crowd = |document: &u32| document % 5 == 1;
+    let mut put = |document: u32, revision| {
+        let vector = near(if is_in_crowd(&document) { 1.0 } else { 0.0 });
+        Op::Put(document, revision, Filing { vector, ..Filing::from_seed(document.into()) })
+    };
+    history.commit_to_all(Vec::from_iter((0..DOCUMENTS).map(|document| put(document, 1))));
+    history.feed(&store);
+    let (mut sample, generation) = (Sample::new(DENSE_DIMS), Generation(1));
+    store.sample(3000, &mut sample);
+    let install = tidemark_vector::train(generation, &sample, 64, 1, &|| false).unwrap();
+    history.directives = [install, Directive::Move { generation, below: 256 }].map(|it| it.encode()).into();
+    history.commit_to_all([]);
+
+    let withheld = || (0..DOCUMENTS).step_by(2);
+    let steps = [
+        (vec![Index::Keyword], vec![]),
+        (vec![Index::Keyword], withheld().map(|document| doubt(document, 1)).collect()),
+        (vec![Index::Token], (0..DOCUMENTS).filter(is_in_crowd).map(|it| Op::Delete(it, 1)).collect()),
+        (Index::ALL.to_vec(), (0..DOCUMENTS).step_by(7).map(|document| put(document, 2)).collect()),
+        (vec![Index::Keyword], withheld().step_by(2).map(settle).collect()),
+    ];
+    let searches = Vec::from_iter((0..30).map(|number| Search {
+        text: ["court appeal", "motion tort", "\"court appeal\""][number % 3].into(),
+        vector: near([0.0, 1.0][number % 2]),
+        candidates: 50,
+        depth: 50,
+        ..Search::default()
+    }));
+    let mut views = Vec::new();
+    for (indexes, ops) in steps {
+        indexes.into_iter().for_each(|index| _ = history.commit(index, ops.clone()));
+        views.push(history.view());
+        let unlearnt = open(&MemoryDisk::new(0));
+        [&store, &unlearnt].into_iter().for_each(|store| history.feed(store));
+        for is_compacted in [false, true] {
+            if is_compacted {
+                compact(&store);
+            }
+            searches.iter().for_each(|search| _ = search.run(&store, history.view()));
+            while store.maintain(Index::Dense, Tier::Disk).unwrap() {}
+            for (view, search) in views.iter().flat_map(|&view| searches.iter().map(move |it| (view, it))) {
+                assert_eq!(search.run(&store, view), search.run(&unlearnt, view), "{view:?}");
+            }
+        }
+    }
+    assert!(store.searches_by_table() > 300, "{}", store.searches_by_table());
 }

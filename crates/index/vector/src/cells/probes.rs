@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::stopping;
-use crate::kernel::{BLOCK_CELLS, Kernel, sum_in_lanes};
+use crate::kernel::{Kernel, sum_in_lanes};
 
 pub(crate) const LEVELS: usize = 256;
 const LEVELS_PER_DEVIATION: f32 = 16.0;
@@ -85,19 +85,14 @@ impl Probes {
 
     /// Lists as many whole levels as fit in `most` cells.
     pub(crate) fn listing(self, levels: &[u8], most: usize) -> Self {
-        // A level with `most` blocks' tops above it is too low, so only cells above that need counting.
-        let mut tops = [0; LEVELS];
-        for block in levels.as_chunks::<BLOCK_CELLS>().0 {
-            tops[usize::from(block.iter().fold(0, |top, &level| level.max(top)))] += 1;
-        }
-        let Ok(bound) = u8::try_from(lowest_fitting(&tops, most)) else { return self };
-        let (mut cells, mut counts) = (Vec::with_capacity(2 * most), [0; LEVELS]);
-        for cell in tidemark_fields::bytes_within(levels, bound, u8::MAX).ones() {
-            cells.push((cell as u16, levels[cell]));
-            counts[usize::from(levels[cell])] += 1;
-        }
-        let lowest = lowest_fitting(&counts, most).max(bound.into());
-        cells.retain(|&(_, level)| u16::from(level) >= lowest);
+        let lowest = Kernel::best().run(
+            #[inline(always)]
+            || lowest_fitting(levels, self.top, most),
+        );
+        let Ok(bound) = u8::try_from(lowest) else { return self };
+        let mut cells = Vec::with_capacity(most);
+        let listed = tidemark_fields::bytes_within(levels, bound, u8::MAX);
+        listed.ones().for_each(|cell| cells.push((cell as u16, levels[cell])));
         Self { lowest, cells, ..self }
     }
 
@@ -143,15 +138,37 @@ pub(crate) fn count_levels(levels: impl Iterator<Item = u8>) -> [u32; LEVELS] {
     counts
 }
 
-/// The lowest level such that the counts from there up come to no more than `most`.
-fn lowest_fitting(counts: &[usize; LEVELS], most: usize) -> u16 {
-    let totals = counts.iter().rev().scan(0, |total, count| {
-        *total += count;
-        Some(*total)
-    });
-    (LEVELS - totals.take_while(|&total| total <= most).count()) as u16
+/// The lowest level such that no more than `most` cells are there or above. Counting those above one level is a sweep of
+/// bytes, so a few of these are far quicker than counting each level's.
+#[inline(always)]
+fn lowest_fitting(levels: &[u8], top: u8, most: usize) -> u16 {
+    let (groups, rest) = levels.as_chunks::<128>();
+    let (mut low, mut high) = (0, u16::from(top) + 1);
+    while low < high {
+        let middle = (low + high) / 2;
+        let mut count = rest.iter().filter(|&&level| level >= middle as u8).count();
+        for group in groups {
+            count += usize::from(
+                group.iter().fold(0_u8, |count, &level| count.wrapping_add(u8::from(level >= middle as u8))),
+            );
+        }
+        if count <= most { high = middle } else { low = middle + 1 }
+    }
+    low
 }
 
 /// Codebooks of versions 1 and 2 were searched by this table. Logs and manifests still have its bytes, and nothing reads them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach([u8; 32]);
+
+#[test]
+fn a_hint_lists_as_many_whole_levels_as_fit() {
+    let levels = Vec::from_iter((0..1000_u32).map(|cell| (cell * cell % 251) as u8));
+    for most in [0, 1, 7, 100, 999, 1000] {
+        let probes = Probes::none(0, Ruler::default(), &levels).listing(&levels, most);
+        let from =
+            |lowest: u16| Vec::from_iter((0..).zip(levels.clone()).filter(|it| u16::from(it.1) >= lowest));
+        assert_eq!(probes.cells, from(probes.lowest));
+        assert!(probes.cells.len() <= most && (probes.lowest == 0 || from(probes.lowest - 1).len() > most));
+    }
+}

@@ -22,6 +22,7 @@ mod lagging_receipts;
 mod last_copies;
 mod lost_batches;
 mod lost_recoveries;
+mod mass_seals;
 mod migration;
 mod old_disks;
 mod one_log;

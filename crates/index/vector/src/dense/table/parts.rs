@@ -26,6 +26,16 @@ pub trait RowLocator {
     /// If it has bounds: adds a number for each document that the score of its visible row does not exceed.
     fn bounds(&self, _documents: &[u32], _bounds: &mut Vec<f32>) {}
 
+    /// Whether [`Self::is_sealed`] is worth asking.
+    fn knows_sealed(&self) -> bool {
+        false
+    }
+
+    /// True only of a row that can't matter to the search. It is far quicker than finding the row.
+    fn is_sealed(&self, _id: RowId) -> bool {
+        false
+    }
+
     /// Gives `rows` each id's place among them, its segment's place and its row there. It may skip those that are not visible.
     fn locate(&self, ids: &[RowId], rows: &mut dyn FnMut(usize, u32, u32));
 }
@@ -53,6 +63,15 @@ impl<'a> Parts<'a> {
 
     pub fn begin_pass(&mut self) {
         self.found.clear();
+    }
+
+    pub fn drop_sealed(&self, passed: &mut Vec<Passed>) {
+        if self.locator.knows_sealed() {
+            let judge = |own: &Passed| (*own, !self.locator.is_sealed(self.part(own).records.id(own.entry)));
+            let mut kept = Vec::new();
+            extend_passing(&mut kept, passed.iter().map(judge));
+            passed.clone_from(&kept);
+        }
     }
 
     #[inline(always)]

@@ -243,6 +243,7 @@ impl<'a> TableReader<'a> {
     }
 
     fn enter(&mut self, contest: &mut Contest<'_, impl DenseCollector>) -> Result<(), Stopped> {
+        self.parts.drop_sealed(&mut self.passed);
         contest.enter(&mut self.passed, &mut self.parts)?;
         self.parts.all.clear();
         self.sketches.clear();

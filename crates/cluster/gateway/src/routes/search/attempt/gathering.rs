@@ -13,8 +13,8 @@ use crate::{
     view::{Failure, Wanted},
 };
 
-/// Shards mostly apply even a large seal within a tenth of this.
-const LONGEST_WAIT_FOR_SEALS: Duration = Duration::from_millis(500);
+/// Shards that keep up apply even a large seal well within this.
+const LONGEST_WAIT_FOR_SEALS: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy)]
 pub(super) struct Rounds {
@@ -101,10 +101,12 @@ impl Attempt<'_> {
         gather: &Gather,
     ) -> Result<(Vec<Gathered>, Merged), Failure> {
         let mut inquiry = Inquiry::new(gather, replies);
+        let mut has_waited = false;
         while let Some(round) = inquiry.next_round() {
-            if round.follows_mass_seal && Box::pin(self.outwaits_seals(gather.view)).await {
+            if round.follows_mass_seal && !has_waited && Box::pin(self.outwaits_seals(gather.view)).await {
                 return Err(Failure::Wait);
             }
+            has_waited |= round.follows_mass_seal;
             let partitions = Vec::from_iter(round.places.iter().map(|&place| place as u16));
             partitions.iter().for_each(|_| self.metrics.count_extra_call("deeper"));
             inquiry.take(&round, self.pin.ask_each(partitions, &round.gather).await?);
@@ -117,7 +119,9 @@ impl Attempt<'_> {
     /// Whether a new attempt would be pinned at or past the view's seals. It waits a little for that.
     async fn outwaits_seals(&self, view: View) -> bool {
         let Wanted { at, arrived, deadline, .. } = self.plan.wanted;
-        let until = arrived + LONGEST_WAIT_FOR_SEALS.min(deadline.saturating_duration_since(arrived) / 2);
+        // It counts from now, since a search that has queued for long is the one that can least afford to widen.
+        let until = (Instant::now() + LONGEST_WAIT_FOR_SEALS)
+            .min(deadline - deadline.saturating_duration_since(arrived) / 3);
         at.values().all(Option::is_none)
             && view.at != view.seals
             && Instant::now() < until
