@@ -65,7 +65,7 @@ pub use status::{
     AfterLoss, Headroom, IndexStatus, LogRetention, MigrationStatus, NodeRole, NodeState, NodeStatus,
     NodeUsage, SplitPhase, SplitShard, SplitStatus, Status, Usage, WriterStatus, ZoneShortfall,
 };
-pub use vector::{Tokens, Vector, tokens_as_stored};
+pub use vector::{TokenValues, Tokens, Vector, tokens_as_stored};
 pub use waiver::{WaiverRequest, WaiverResponse};
 pub use write::{Fields, Op, OpKind, Wait, WriteRequest, WriteResponse};
 

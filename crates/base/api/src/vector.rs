@@ -2,7 +2,7 @@
 
 mod token_values;
 
-use std::{fmt, sync::LazyLock};
+use std::{borrow::Cow, fmt, sync::LazyLock};
 
 use base64::{
     Engine,
@@ -123,14 +123,16 @@ impl Serialize for Tokens {
 /// Token vectors as a byte a dimension, which is how the index stores them: under a third of the size of floats.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct ByteTokens {
+struct ByteTokens<'a> {
     /// Base64 of signed bytes, row after row.
-    int8: String,
+    #[serde(borrow)]
+    #[schema(value_type = String)]
+    int8: Cow<'a, str>,
     /// For each row, what its bytes are multiplied by.
     scales: Vector,
 }
 
-impl ByteTokens {
+impl ByteTokens<'_> {
     /// Nothing, if a byte is too coarse for these vectors, or they are malformed, which the gateway will explain.
     fn round(tokens: &Tokens) -> Option<Self> {
         let count = tokens.values.len();
@@ -142,12 +144,12 @@ impl ByteTokens {
             (scale.is_normal() && round_to_bytes(row, scale, out)).then_some(scale)
         };
         let scales = tokens.values.chunks(dims).zip(bytes.chunks_mut(dims)).map(round);
-        Some(Self { scales: Vector(scales.collect::<Option<_>>()?), int8: BASE64.encode(bytes) })
+        Some(Self { scales: Vector(scales.collect::<Option<_>>()?), int8: BASE64.encode(bytes).into() })
     }
 
     fn decode<E: de::Error>(self) -> Result<Tokens, E> {
         let bytes =
-            BASE64.decode(&self.int8).map_err(|error| E::custom(format_args!("bad base64: {error}")))?;
+            BASE64.decode(&*self.int8).map_err(|error| E::custom(format_args!("bad base64: {error}")))?;
         let (count, rows) = (bytes.len(), self.scales.0.len());
         if count == 0 || !count.is_multiple_of(rows) {
             return Err(E::custom(format_args!(

@@ -6,7 +6,7 @@
 
 mod rotation;
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 pub use rotation::Rotation;
 use rotation::{LANES, Lanes, keep_to_lanes, lanes};
@@ -70,6 +70,30 @@ impl TokenBits {
 
     /// Rounds finite vectors that are laid end to end. Gives nothing at eight bits, where vectors are not rotated.
     pub fn levels(self, values: &[f32], dims: usize) -> Option<Levels> {
+        self.levels_by_group(
+            (values.len() / dims, dims),
+            #[inline(always)]
+            |rows, group| rotation::load(&values[rows.start * dims..rows.end * dims], dims, group),
+        )
+    }
+
+    /// The same as [`Self::levels`] of the products of signed bytes with their rows' scales, without making those first.
+    pub fn levels_of_bytes(self, bytes: &[u8], scales: &[f32], dims: usize) -> Option<Levels> {
+        self.levels_by_group(
+            (scales.len(), dims),
+            #[inline(always)]
+            |rows, group| {
+                rotation::load_bytes(&bytes[rows.start * dims..rows.end * dims], &scales[rows], dims, group)
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn levels_by_group(
+        self,
+        (count, dims): (usize, usize),
+        load: impl Fn(Range<usize>, &mut [Lanes]),
+    ) -> Option<Levels> {
         // The gap between levels that rounds normally distributed values best, in standard deviations.
         let gap = match self {
             Self::Two => 0.996,
@@ -79,7 +103,6 @@ impl TokenBits {
         };
         let rotation = Rotation::new(dims);
         let width = rotation.width();
-        let count = values.len() / dims;
         let mut levels = Levels { rows: vec![0; count * width], scales: vec![0.0; count] };
         let mut room = Vec::new();
         let (mut group, mut spare) = rotation.two_groups(&mut room);
@@ -87,8 +110,8 @@ impl TokenBits {
         wide(
             #[inline(always)]
             || {
-                for (rows, (out, scales)) in values.chunks(LANES * dims).zip(outs) {
-                    rotation::load(rows, dims, group);
+                for (first, (out, scales)) in (0..).step_by(LANES).zip(outs) {
+                    load(first..first + scales.len(), group);
                     let peaks = divide_by_peaks(group);
                     rotation.apply_to_group(&mut group, &mut spare);
                     let unit_scales = self.round_group(group, gap, out);
@@ -193,5 +216,22 @@ impl Sums {
     fn total(&self) -> Lanes {
         let [a, b, c, d] = &self.0;
         lanes(|lane| a[lane] + b[lane] + c[lane] + d[lane])
+    }
+}
+
+#[test]
+fn bytes_get_the_levels_and_scales_of_their_floats() {
+    for (dims, count) in [(1, 3), (6, 16), (7, 40), (32, 15), (128, 33)] {
+        let bytes = Vec::from_iter((0..dims * count).map(|at: usize| (at * at * 31 + at / 3) as u8));
+        let scales =
+            Vec::from_iter((0..count).map(|row| [0.013, 0.0, -7.5, 1e-42][row % 4] * (row + 1) as f32));
+        let floats =
+            bytes.iter().enumerate().map(|(at, byte)| f32::from(byte.cast_signed()) * scales[at / dims]);
+        let floats = Vec::from_iter(floats);
+        for bits in TokenBits::ROTATED {
+            let [own, expected] = [bits.levels_of_bytes(&bytes, &scales, dims), bits.levels(&floats, dims)]
+                .map(|levels| levels.map(|levels| (levels.rows, levels.scales)).unwrap());
+            assert_eq!(own, expected, "{dims} dimensions at {bits} bits");
+        }
     }
 }

@@ -24,9 +24,11 @@ pub use dense::{
     Explored, Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset, Surveys,
     TableView, TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
 };
-pub use quantize::{InvalidVector, Vectors, check};
+pub use quantize::{InvalidVector, Vectors, are_safe_scales, check};
 pub use ranks::near_rank;
-pub use token::{MaxSim, TokenSegment, encode_tokens, encode_tokens_in, is_same_tokens, reduce_tokens};
+pub use token::{
+    MaxSim, TokenSegment, encode_byte_tokens, encode_tokens, encode_tokens_in, is_same_tokens, reduce_tokens,
+};
 pub use train::{Brake, Corpus, Policy, Sample, Settler, Trainer, filing_backlog, train};
 
 /// Reads bytes in place as a slice of little-endian entries.

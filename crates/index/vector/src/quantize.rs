@@ -9,6 +9,8 @@ use crate::entries;
 
 /// The longest vector: 256 products of two such lengths still add up to a finite `f32`.
 const MAX_LENGTH: f64 = 1e18;
+/// No vector of values up to this is too long.
+const SAFE_VALUE: f32 = (MAX_LENGTH / MAX_DIMS as f64) as f32;
 /// The length of a 16-bit row. The product of two fits an `i32`, and rounding moves one by 0.1% at most.
 const WIDE_LENGTH: f64 = 32_000.0;
 
@@ -28,11 +30,10 @@ pub fn check(values: &[f32], dims: usize) -> Result<(), InvalidVector> {
         return Err(InvalidVector::Dimensions { values: values.len(), dims });
     }
     // Far quicker than measuring each row, and nearly always enough.
-    let safe_value = (MAX_LENGTH / MAX_DIMS as f64) as f32;
     if wide(
         #[inline(always)]
         || peak_bits(values),
-    ) <= safe_value.to_bits()
+    ) <= SAFE_VALUE.to_bits()
     {
         return Ok(());
     }
@@ -41,6 +42,11 @@ pub fn check(values: &[f32], dims: usize) -> Result<(), InvalidVector> {
         _ if length > MAX_LENGTH => Err(InvalidVector::TooLong),
         _ => Ok(()),
     })
+}
+
+/// Whether rows of signed bytes with these scales pass [`check`], whatever the bytes.
+pub fn are_safe_scales(scales: &[f32]) -> bool {
+    peak_bits(scales) <= (SAFE_VALUE / 128.0).to_bits()
 }
 
 /// Rows of 16-bit integers, each with its own scale: a query, or stored vectors that are read back.

@@ -25,6 +25,11 @@ impl TokenValues {
         self.floats.get().map_or(self.bytes.len(), Vec::len)
     }
 
+    /// The bytes and their scales, if the values came so.
+    pub fn as_bytes(&self) -> Option<(&[u8], &[f32])> {
+        (!self.scales.is_empty()).then_some((&self.bytes, &self.scales))
+    }
+
     /// Unlike `deref`, it does not keep the floats that it makes.
     pub fn to_floats(&self) -> Cow<'_, [f32]> {
         self.floats.get().map_or_else(|| self.widened().into(), Into::into)

@@ -143,6 +143,31 @@ pub(super) fn load(rows: &[f32], dims: usize, group: &mut [Lanes]) {
     }
 }
 
+/// As [`load`], for signed bytes with a scale for each row. Four bytes go to their lane in one step.
+#[inline(always)]
+pub(super) fn load_bytes(rows: &[u8], scales: &[f32], dims: usize, group: &mut [Lanes]) {
+    let fours = group.as_chunks_mut::<4>().0;
+    for (lane, row) in (0..LANES).zip(rows.chunks(dims)) {
+        let (words, rest) = row.as_chunks::<4>();
+        for (out, &word) in fours.iter_mut().zip(words) {
+            out[0][lane] = f32::from_le_bytes(word);
+        }
+        if let Some(out) = fours.get_mut(words.len()) {
+            out[0][lane] =
+                f32::from_bits(rest.iter().rev().fold(0, |word, &byte| word << 8 | u32::from(byte)));
+        }
+    }
+    let scales = lanes(|lane| scales.get(lane).copied().unwrap_or(0.0));
+    for out in fours {
+        keep_to_lanes();
+        let words = out[0];
+        for (out, shift) in out.iter_mut().zip([24, 16, 8, 0]) {
+            *out = lanes(|lane| ((words[lane].to_bits() << shift).cast_signed() >> 24) as f32 * scales[lane]);
+        }
+    }
+    group[dims..].fill([0.0; LANES]);
+}
+
 /// Keeps the compiler from vectorising the loop that calls it, which has its vectors already. It would gather single values.
 #[inline(always)]
 pub(super) fn keep_to_lanes() {

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, ErrorCode, Fields, MadeBy, Op, OpKind, WriteRequest};
+use tidemark_api::{ApiError, ErrorCode, Fields, MadeBy, Op, OpKind, TokenValues, WriteRequest};
 use tidemark_core::{
     Commit, DocKey, Index, Models, PutStamp, Timestamp, TokenBits,
     limits::{
@@ -170,6 +170,13 @@ impl Target {
             Index::Token => {
                 let tokens = op.tokens.as_ref().ok_or_else(|| needs("tokens"))?;
                 tokens.check_shape(self.token_dims, MAX_DOCUMENT_TOKENS)?;
+                if tokens
+                    .values
+                    .as_bytes()
+                    .is_some_and(|(_, scales)| tidemark_vector::are_safe_scales(scales))
+                {
+                    return Ok(());
+                }
                 (tokens.values.to_floats(), self.token_dims)
             }
         };
@@ -218,16 +225,16 @@ impl Target {
                     .map_err(invalid_vector)
             }
             Index::Token => (ops.iter().flat_map(|op| &op.tokens))
-                .map(|tokens| {
-                    tidemark_vector::encode_tokens_in(
-                        self.token_bits,
-                        &tokens.values.to_floats(),
-                        self.token_dims,
-                    )
-                    .map_err(invalid_vector)
-                })
+                .map(|tokens| self.encode_tokens(&tokens.values).map_err(invalid_vector))
                 .collect(),
         }
+    }
+
+    fn encode_tokens(&self, values: &TokenValues) -> Result<Bytes, InvalidVector> {
+        let (bits, dims) = (self.token_bits, self.token_dims);
+        let of_bytes = |(bytes, scales)| tidemark_vector::encode_byte_tokens(bits, bytes, scales, dims);
+        let of_floats = || tidemark_vector::encode_tokens_in(bits, &values.to_floats(), dims);
+        values.as_bytes().and_then(of_bytes).map_or_else(of_floats, Ok)
     }
 }
 

@@ -13,7 +13,7 @@ use zerocopy::{
 
 use super::{packed, scales::Scales};
 use crate::{
-    InvalidVector, Vectors, check, entries,
+    InvalidVector, Vectors, are_safe_scales, check, entries,
     quantize::{peak_scale, rounded, wide_scale},
 };
 
@@ -75,6 +75,12 @@ pub fn encode_tokens_in(bits: TokenBits, values: &[f32], dims: usize) -> Result<
     Ok(pack(bits, values, dims).unwrap_or_else(|| in_bytes(values, dims)))
 }
 
+/// The same, sooner, for signed bytes with a scale for each row. Nothing at eight bits, or for scales that need a [`check`].
+pub fn encode_byte_tokens(bits: TokenBits, bytes: &[u8], scales: &[f32], dims: usize) -> Option<Bytes> {
+    let levels = are_safe_scales(scales).then(|| bits.levels_of_bytes(bytes, scales, dims))??;
+    pack_levels(bits, levels, dims)
+}
+
 /// Rounds a put's content again if it has more than `bits`. Any other content is left as it is, and so loses nothing.
 pub fn reduce_tokens(bits: TokenBits, content: &Bytes) -> Bytes {
     let finer = Document::read(content).filter(|document| document.form.bits() > bits);
@@ -106,7 +112,10 @@ fn head(dims: usize, form: Form, scales: &[f32]) -> Vec<u8> {
 
 /// Gives nothing at eight bits.
 fn pack(bits: TokenBits, values: &[f32], dims: usize) -> Option<Bytes> {
-    let Levels { rows, scales } = bits.levels(values, dims)?;
+    pack_levels(bits, bits.levels(values, dims)?, dims)
+}
+
+fn pack_levels(bits: TokenBits, Levels { rows, scales }: Levels, dims: usize) -> Option<Bytes> {
     let form = [Form::TwoBits, Form::FourBits, Form::SixBits].into_iter().find(|form| form.bits() == bits)?;
     let mut content = head(dims, form, &scales);
     packed::pack(&rows, bits, &mut content);

@@ -7,6 +7,6 @@ mod scales;
 mod segment;
 
 pub(crate) use document::Document;
-pub use document::{encode_tokens, encode_tokens_in, is_same_tokens, reduce_tokens};
+pub use document::{encode_byte_tokens, encode_tokens, encode_tokens_in, is_same_tokens, reduce_tokens};
 pub use max_sim::MaxSim;
 pub use segment::TokenSegment;
