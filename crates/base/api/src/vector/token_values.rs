@@ -26,7 +26,7 @@ impl TokenValues {
     }
 
     /// The bytes and their scales, if the values came so.
-    pub fn as_bytes(&self) -> Option<(&[u8], &[f32])> {
+    pub fn scaled_bytes(&self) -> Option<(&[u8], &[f32])> {
         (!self.scales.is_empty()).then_some((&self.bytes, &self.scales))
     }
 

@@ -234,7 +234,7 @@ impl Target {
         let (bits, dims) = (self.token_bits, self.token_dims);
         let of_bytes = |(bytes, scales)| tidemark_vector::encode_byte_tokens(bits, bytes, scales, dims);
         let of_floats = || tidemark_vector::encode_tokens_in(bits, &values.to_floats(), dims);
-        values.as_bytes().and_then(of_bytes).map_or_else(of_floats, Ok)
+        values.scaled_bytes().and_then(of_bytes).map_or_else(of_floats, Ok)
     }
 }
 

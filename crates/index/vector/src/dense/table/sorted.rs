@@ -97,19 +97,47 @@ impl Layout {
 /// The order of the columns, after those of the two tags.
 pub const BY_FACTOR: usize = 2;
 
-/// Sorts some entries' places by a byte, and keeps the order of equals. Also returns where each byte's start.
-fn sorted_by(places: &[u32], byte: impl Fn(u32) -> u8) -> (Vec<u32>, [u32; TAGS + 1]) {
-    let mut starts = [0; TAGS + 1];
-    places.iter().for_each(|&place| starts[usize::from(byte(place)) + 1] += 1);
-    (0..TAGS).for_each(|value| starts[value + 1] += starts[value]);
-    let mut next = starts;
-    let mut sorted = vec![0; places.len()];
-    for &place in places {
-        let next = &mut next[usize::from(byte(place))];
-        sorted[*next as usize] = place;
-        *next += 1;
+/// An entry's place, and the bytes that it is sorted by: its tags, and then its factor.
+#[derive(Clone, Copy)]
+#[repr(align(8))]
+struct Sortable {
+    place: u32,
+    keys: [u8; 4],
+}
+
+/// A cell's entries, in one order after another.
+struct Order {
+    entries: Vec<Sortable>,
+    spare: Vec<Sortable>,
+    /// For each key, where each value's entries start once they are sorted by it.
+    starts: [[u32; TAGS + 1]; 4],
+}
+
+impl Order {
+    fn of(all: &[Entry<'_>]) -> Self {
+        let entries = Vec::from_iter((0..all.len() as u32).zip(all).map(|(place, entry)| {
+            let [low, high] = entry.factor_bits().to_le_bytes();
+            Sortable { place, keys: [entry.tags[0], entry.tags[1], low, high] }
+        }));
+        let mut starts = [[0; TAGS + 1]; 4];
+        for entry in &entries {
+            (0..4).for_each(|key| starts[key][usize::from(entry.keys[key]) + 1] += 1);
+        }
+        (0..TAGS).for_each(|value| starts.iter_mut().for_each(|own| own[value + 1] += own[value]));
+        Self { spare: entries.clone(), entries, starts }
     }
-    (sorted, starts)
+
+    /// Keeps the order of equals.
+    #[inline(always)]
+    fn sort_by(&mut self, key: usize) {
+        let (mut next, sorted) = (self.starts[key], &mut self.spare[..]);
+        for entry in &self.entries {
+            let next = &mut next[usize::from(entry.keys[key])];
+            sorted[*next as usize] = *entry;
+            *next += 1;
+        }
+        std::mem::swap(&mut self.entries, &mut self.spare);
+    }
 }
 
 impl Sorted {
@@ -130,55 +158,48 @@ impl Sorted {
     }
 
     fn write(all: &[Entry<'_>], layout: Layout, bytes: &mut [u8]) {
-        let entry = |place: u32| &all[place as usize];
-        // These are read several times, in no order, and are far smaller than the entries.
-        let tags = Vec::from_iter(all.iter().map(|entry| entry.tags));
-        let tags = |place: u32| tags[place as usize];
+        let sketch = |entry: &Sortable| all[entry.place as usize].sketch;
         let words = Vec::from_iter(all.iter().map(|entry| layout.packing.word(entry)));
-        let write_records = |bytes: &mut [u8], order: usize, places: &[u32]| {
+        let write_records = |bytes: &mut [u8], order: usize, entries: &[Sortable]| {
             // Each word runs on into the next record, which is written after it. The last runs into the padding.
-            let starts = (layout.records(order)..).step_by(layout.record_bytes(order));
-            for (start, &place) in starts.zip(places) {
-                bytes[start..][..WORD_BYTES].copy_from_slice(&words[place as usize]);
+            let (records, record_bytes) = (&mut bytes[layout.records(order)..], layout.record_bytes(order));
+            for (at, entry) in entries.iter().enumerate() {
+                records[at * record_bytes..][..WORD_BYTES].copy_from_slice(&words[entry.place as usize]);
             }
         };
 
         // Each order has the entries of one tag in the order of the other.
-        let mut places = sorted_by(&Vec::from_iter(0..all.len() as u32), |place| tags(place)[1]).0;
+        let mut order = Order::of(all);
+        order.sort_by(1);
         for tag in 0..2 {
-            let starts;
-            (places, starts) = sorted_by(&places, |place| tags(place)[tag]);
-            bytes[layout.starts(tag)..][..size_of_val(&starts)].copy_from_slice(starts.as_bytes());
+            order.sort_by(tag);
+            let starts = order.starts[tag].as_bytes();
+            bytes[layout.starts(tag)..][..starts.len()].copy_from_slice(starts);
             let others = bytes[layout.others(tag)..].iter_mut();
-            others.zip(&places).for_each(|(out, &place)| *out = tags(place)[1 - tag]);
+            others.zip(&order.entries).for_each(|(out, entry)| *out = entry.keys[1 - tag]);
             let sketches = bytes[layout.sketches(tag)..].chunks_exact_mut(layout.width);
-            sketches.zip(&places).for_each(|(out, &place)| copy_sketch(entry(place).sketch, out));
-            write_records(bytes, tag, &places);
+            sketches.zip(&order.entries).for_each(|(out, entry)| copy_sketch(sketch(entry), out));
+            write_records(bytes, tag, &order.entries);
         }
 
-        places.truncate(layout.in_columns());
-        let factor_bits = Vec::from_iter(all.iter().map(Entry::factor_bits));
-        let factor = |place: u32| factor_bits[place as usize];
-        for byte in 0..2 {
-            places = sorted_by(&places, |place| factor(place).to_le_bytes()[byte]).0;
+        if layout.in_columns() == 0 {
+            return;
         }
-        write_records(bytes, BY_FACTOR, &places);
-        for (block, places) in places.chunks(BLOCK_ENTRIES).enumerate() {
+        order.sort_by(2);
+        order.sort_by(3);
+        write_records(bytes, BY_FACTOR, &order.entries);
+        let factor = |entry: &Sortable| [entry.keys[2], entry.keys[3]];
+        for (block, entries) in order.entries.chunks(BLOCK_ENTRIES).enumerate() {
             let mut factors = Factors::default();
-            for (group, places) in places.chunks(GROUP_ENTRIES).enumerate() {
-                factors[0][group] = factor(places[0]).to_le_bytes();
-                factors[1][group] = factor(places[places.len() - 1]).to_le_bytes();
+            for (group, entries) in entries.chunks(GROUP_ENTRIES).enumerate() {
+                factors[0][group] = factor(&entries[0]);
+                factors[1][group] = factor(&entries[entries.len() - 1]);
             }
             bytes[layout.factors() + block * size_of::<Factors>()..][..size_of::<Factors>()]
                 .copy_from_slice(factors.as_bytes());
             Kernel::best().run(
                 #[inline(always)]
-                || {
-                    write_columns(
-                        places.iter().map(|&place| entry(place).sketch),
-                        &mut bytes[layout.block(block)],
-                    )
-                },
+                || write_columns(entries.iter().map(sketch), &mut bytes[layout.block(block)]),
             );
         }
     }
