@@ -228,7 +228,17 @@ fn likeness(index: Index, row: &Bytes, put: &Bytes) -> Held {
         Index::Keyword if digest(row) == digest(put) => Held::Same,
         Index::Dense if tidemark_vector::is_same_dense(row, put) => Held::Same,
         Index::Dense if tidemark_vector::is_close_dense(row, put) => Held::NearlySame,
+        Index::Token if tidemark_vector::is_same_tokens(row, put) => Held::Same,
         Index::Token if tidemark_vector::is_close_tokens(row, put) => Held::NearlySame,
         _ => Held::Other,
     }
+}
+
+#[test]
+fn token_vectors_that_0_5_0_stored_are_the_same_as_a_copy_of_their_put() {
+    let put = |peak: f32| tidemark_vector::encode_tokens(&[peak, 0.0], 2).unwrap();
+    let stored = Bytes::from([&[2, 0, 1][..], &(0.3_f32 / 127.0).to_le_bytes(), &[127, 0]].concat());
+    assert_ne!(stored, put(0.3));
+    let found = [0.3, 0.3003, -0.3].map(|peak| likeness(Index::Token, &stored, &put(peak)));
+    assert!(found == [Held::Same, Held::NearlySame, Held::Other]);
 }

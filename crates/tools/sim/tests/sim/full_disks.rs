@@ -608,7 +608,7 @@ async fn a_replica_that_catches_up_on_a_small_disk_saves_files_that_it_can_rewri
     cluster.cut_power(away);
     cluster.bed.disk(away).set_capacity(DISK_BYTES);
     let tokens = Tokens::new(vec![0.25; 500 * DIMENSIONS], DIMENSIONS);
-    for first in (FIRST_BIG..).step_by(50).take((24 << 20) / (50 * 500 * DIMENSIONS * 2)) {
+    for first in (FIRST_BIG..).step_by(50).take((18 << 20) / (50 * 500 * (DIMENSIONS + 2))) {
         let put = |number| Op::put_tokens(filings::id(number), Revision(1), tokens.clone());
         client.write(Index::Token, Vec::from_iter((first..first + 50).map(put)).into()).await.unwrap();
     }
