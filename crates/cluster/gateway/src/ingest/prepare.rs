@@ -170,11 +170,8 @@ impl Target {
             Index::Token => {
                 let tokens = op.tokens.as_ref().ok_or_else(|| needs("tokens"))?;
                 tokens.check_shape(self.token_dims, MAX_DOCUMENT_TOKENS)?;
-                if tokens
-                    .values
-                    .as_bytes()
-                    .is_some_and(|(_, scales)| tidemark_vector::are_safe_scales(scales))
-                {
+                let scales = tokens.values.scaled_bytes().map(|(_, scales)| scales);
+                if scales.is_some_and(tidemark_vector::are_safe_scales) {
                     return Ok(());
                 }
                 (tokens.values.to_floats(), self.token_dims)
