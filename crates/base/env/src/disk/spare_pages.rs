@@ -189,7 +189,8 @@ mod tests {
 
     #[test]
     fn only_a_removed_files_pages_are_kept_with_none_of_its_contents_and_only_until_they_are_used() {
-        let folder = tempfile::tempdir().unwrap();
+        // The folder for temporary files is often a tmpfs, which caches no holes.
+        let folder = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
         let spares = spares_in(folder.path(), || u64::MAX);
         let (path, contents) = (folder.path().join("segment"), vec![7; 2 * PAGE_BYTES as usize]);
         let retire = |is_removed: bool| {
@@ -210,7 +211,6 @@ mod tests {
         let reader = retire(true);
         assert_eq!(spares.pages.lock()[0].hole.0.metadata().unwrap().blocks(), 0);
         assert_eq!(spares.bytes(), 2 * PAGE_BYTES);
-        // Tmpfs caches no holes.
         let is_cached = spares.pages.lock()[1].is_cached();
         spares.make_room(PAGE_BYTES as usize);
         assert_eq!(spares.bytes(), u64::from(is_cached) * PAGE_BYTES);

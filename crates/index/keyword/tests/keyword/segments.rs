@@ -22,9 +22,26 @@ fn text_and_fields_come_back_as_they_were_put() {
             assert_eq!(part.segment.text(row), texts[document]);
             assert_eq!(part.segment.fields(row), fields(document));
             assert_eq!(part.segment.length(row) as usize, words(&texts[document]).len());
-            assert!(part.segment.row_bytes(row) as usize > document.to_string().len());
         }
     }
+}
+
+#[test]
+fn a_rows_bytes_count_its_fields_and_add_up_to_about_the_segments() {
+    let random = &mut StdRng::seed_from_u64(2);
+    let mut contents = Vec::from_iter(
+        (0..2000).map(|number| encode(&random_text(random, 1000, 20 + number % 90), &fields(number))),
+    );
+    contents
+        .extend([0, 1000].map(|length| encode("lien", &format!(r#"{{"note":"{}"}}"#, "x".repeat(length)))));
+    let mut file = Vec::new();
+    KeywordSegment::build(&contents, &mut SectionWriter::new(&mut file)).unwrap();
+    let (segment, places) = written(|out| KeywordSegment::build(&contents, out));
+    let bytes =
+        |place| segment.row_bytes(places.iter().position(|&own| own == place).unwrap() as u32) as usize;
+    assert!((1000..1004).contains(&(bytes(2001) - bytes(2000))), "{} and {}", bytes(2001), bytes(2000));
+    let sum: usize = (0..2002).map(bytes).sum();
+    assert!((file.len() * 4 / 5..=file.len()).contains(&sum), "{sum} of {}", file.len());
 }
 
 #[test]

@@ -143,28 +143,44 @@ fn fewer_bits_move_vectors_of_any_shape_no_further_than_is_published() {
     }
 }
 
+fn with_short_scales(bits: TokenBits, values: &[f32], dims: usize) -> Bytes {
+    encode_tokens_in(bits, values, dims).unwrap()
+}
+
+/// As 0.5.0 stored them.
+fn with_whole_scales(bits: TokenBits, values: &[f32], dims: usize) -> Bytes {
+    let (content, levels) = (with_short_scales(bits, values, dims), bits.levels(values, dims).unwrap());
+    let scales = Vec::from_iter(levels.scales.iter().flat_map(|scale| scale.to_le_bytes()));
+    let rows = &content[content.len() - levels.rows.len() * usize::from(u8::from(bits)) / 8..];
+    [&content[..2], &[content[2] & 0x7f], &scales, rows].concat().into()
+}
+
 /// Stored vectors mean nothing under another rotation, and replicas on any processor must agree.
 #[test]
 fn fewer_bits_always_give_the_same_bytes_and_scores() {
-    let mut all = Vec::new();
-    for dims in [3, 32, 100, 128] {
-        let values = Vec::from_iter((0..11 * dims).map(|place| (place * place % 23) as f32 - 11.0));
-        let contents =
-            [TokenBits::Two, TokenBits::Four].map(|bits| encode_tokens_in(bits, &values, dims).unwrap());
-        let segment = segment_of(&contents);
-        let query = Vectors::quantize(&values[1..][..9 * dims], dims).unwrap();
-        let scores = MaxSim::new(&query).score(&[(&segment, 0), (&segment, 1)]);
-        all.extend(contents.concat());
-        all.extend(scores.iter().flat_map(|score| score.to_le_bytes()));
-    }
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&all), 12_444_298_804_072_713_525);
+    let hashes = [with_whole_scales, with_short_scales].map(|encode| {
+        let mut all = Vec::new();
+        for dims in [3, 32, 100, 128] {
+            let values = Vec::from_iter((0..11 * dims).map(|place| (place * place % 23) as f32 - 11.0));
+            let contents = [TokenBits::Two, TokenBits::Four].map(|bits| encode(bits, &values, dims));
+            let segment = segment_of(&contents);
+            let query = Vectors::quantize(&values[1..][..9 * dims], dims).unwrap();
+            let scores = MaxSim::new(&query).score(&[(&segment, 0), (&segment, 1)]);
+            all.extend(contents.concat());
+            all.extend(scores.iter().flat_map(|score| score.to_le_bytes()));
+        }
+        xxhash_rust::xxh3::xxh3_64(&all)
+    });
+    assert_eq!(hashes, [16_289_511_438_111_437_136, 12_444_298_804_072_713_525]);
 }
 
 #[test]
 fn six_bits_always_give_the_same_bytes() {
     let values = Vec::from_iter((0..1100).map(|place| (place * place % 23) as f32 - 11.0));
-    let contents = [11, 100].map(|dims| encode_tokens_in(TokenBits::Six, &values, dims).unwrap());
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&contents.concat()), 15_487_120_916_878_103_115);
+    let hashes = [with_whole_scales, with_short_scales].map(|encode| {
+        xxhash_rust::xxh3::xxh3_64(&[11, 100].map(|dims| encode(TokenBits::Six, &values, dims)).concat())
+    });
+    assert_eq!(hashes, [1_673_455_660_785_397_677, 15_487_120_916_878_103_115]);
 }
 
 #[test]
