@@ -104,8 +104,19 @@ async fn upkeep_stands_while_searches_queue_and_yet_has_its_turn() {
         });
         began.elapsed()
     };
-    // A tenth of a core is a turn of 20 ms after 180.
-    assert!(env.run(Lane::Compact(Index::Dense), job).await >= Duration::from_millis(180));
+    // A tenth of a core is a turn of 20 ms after 180. With no turn, it would stand until its share was whole, after 20 s.
+    let stood = env.run(Lane::Compact(Index::Dense), job).await;
+    assert!((Duration::from_millis(180)..Duration::from_secs(10)).contains(&stood), "{stood:?}");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn upkeep_ranks_below_searches_and_those_below_applying() {
+    let env = one_core();
+    let nice = |lane| env.run(lane, || rustix::process::getpriority_process(None).unwrap());
+    let (search, apply) = (nice(Lane::Search).await, nice(APPLY).await);
+    assert!(search > apply && nice(Lane::Move).await == apply);
+    assert!(nice(Lane::Background).await > search && nice(Lane::Compact(Index::Dense)).await > search);
 }
 
 #[tokio::test]
