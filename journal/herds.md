@@ -41,6 +41,11 @@ where that key's queue happened to be shortest. In the model that other key's p9
 
 [An earlier entry](idle-cores.md#rounds-and-batches) had found choosing afresh worse, in one run of 3 s spells. We can't explain that.
 
+On 64 cores, a build with this and [upkeep that gives way](upkeep-gives-way.md) had level queues. A gather's p99 at 3,000/s fell from 196 ms to 84, and at 4,200/s it shed 0.2% where 6% had been shed. It answered 4,670/s at most, against about 4,000.
+That is one run each, with cheaper writes too and less theft by hosts, so the routing's own part is known only from the model.
+
+**We had blamed the hedges on the herds, and were partly wrong.** About 100 a second remained at every rate. Searches in a writer's own session wait for commits that no replica has yet, and the workload makes about that many such calls. They are no longer hedged, which has not been run at full size.
+
 ## What followed
 
 - **Hedges were spent before they were needed.** A replica whose disk hung stopped sealing, and its calls then waited for their deadline. Such a call now moves outside the budget, once a peer has applied more.

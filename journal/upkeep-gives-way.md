@@ -27,7 +27,18 @@ Dense puts were refused while the index had half as many rows again as its codeb
 | --- | --- |
 | Train faster | No bound, since fewer cores or wider vectors undo any gain |
 | Lift the refusal for a moment every few seconds | A steady writer would seldom hit those moments beside a load |
-| **Gateways slow dense puts to 2 MB/s a partition, and small batches go first** | Chosen. A stall of 40 s now adds 600,000 rows of 64 dimensions, under a codebook that was good for 720,000 |
+| **Gateways slow dense puts to 2 MB/s a partition, and small batches go first** | Chosen. After 10 s the rate falls with the time, so 40 s add 360,000 rows of 64 dimensions |
+
+Old and new ran side by side, once each, on four shared cores each. One writer sent 1.2 million vectors in batches of 5,000.
+
+| The longest wait for a batch, s | Before | After |
+| --- | --- | --- |
+| Equal vectors | 26.7 | 0.7 |
+| Blank ones | 24.6 | 0.7 |
+| Random ones | 13.6 | 0.4 |
+
+The load of 20 million on 64 cores then never stood for over 1.3 s. Those runs had a constant rate. On a shard with part of one crowded core, that rate was all that it could apply, and the trainer did not catch up in a load of 2.2 million.
+So the rate now falls. That load also stood for 9.3 s once, probably at the bound on lag, which still refuses outright.
 
 ## An overload of dear searches
 
@@ -43,6 +54,9 @@ Figures are from [the model](herds-model.patch), with three replicas, for 30 s.
 | 1, 60 ms, 300 | 1,500 | 359 | 1,173 | 2,456 | 0 |
 | 8, 60 ms, 800 | 12,000 | 10,514 | 11,071 | 2,062 | 0 |
 | 8, 400 ms, 120 | 1,800 | 72 | 1,623 | 3,503 | 0 |
+
+The simulation, which runs the whole gateway, is less kind. In the first three cases it answered 1,453, 1,387 and 1,292, and 1, 123 and 139 searches failed only after a second or more. We did not trace those. They probably come
+as the limit is lifted, every 12 s, to see whether the overload has passed.
 
 Two versions failed. The first held back every key that had had as much as the dear one, and an ordinary key missed 4%. The second dropped its limit at once after 10 s, and each new pile came with a line that was too long to serve in time.
 

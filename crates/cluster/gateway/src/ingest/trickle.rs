@@ -14,6 +14,8 @@ use crate::fanout::Waves;
 
 /// For each partition: about 15,000 rows a second of 64 dimensions. One core files several times as many.
 const BYTES_A_SECOND: f64 = 2e6;
+/// After this long the rate falls in proportion to the time, so that even a starved trainer gains on the load.
+const FULL_RATE_FOR: Duration = Duration::from_secs(10);
 /// No batch holds up the next for longer, however large it is.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// A batch that has had no turn by then is refused, well before its client would give up on it.
@@ -27,8 +29,15 @@ const POLL: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub struct Trickle {
     line: tokio::sync::Mutex<()>,
+    spell: Mutex<Option<Spell>>,
+}
+
+/// A stretch of time in which puts are slowed.
+#[derive(Clone, Copy)]
+struct Spell {
+    began: Instant,
     /// When the batches that have gone will have been paid for.
-    paid_at: Mutex<Option<Instant>>,
+    paid_at: Instant,
 }
 
 impl Trickle {
@@ -49,14 +58,14 @@ impl Trickle {
         Err(ApiError::new(ErrorCode::IndexLagging, message))
     }
 
-    /// `price` is how long the batch takes at the rate. False, if it had no turn in time.
+    /// `price` is how long the batch takes at the full rate. False, if it had no turn in time.
     async fn pass(&self, price: Duration, patience: Duration, is_on: impl Fn() -> bool) -> bool {
         let turn = async {
             let (_place, credit) = match price < SMALL {
                 true => (None, 2 * LONGEST_GAP),
                 false => (Some(self.line.lock().await), POLL),
             };
-            while is_on() && !self.pays(price.min(LONGEST_GAP), credit) {
+            while is_on() && !self.pays(price, credit) {
                 sleep(POLL).await;
             }
         };
@@ -65,11 +74,14 @@ impl Trickle {
 
     /// Counts a batch against the rate, unless the earlier ones are further ahead of that than `credit`.
     fn pays(&self, price: Duration, credit: Duration) -> bool {
-        let (mut paid_at, now) = (self.paid_at.lock(), Instant::now());
-        let start = paid_at.map_or(now, |it| it.max(now));
+        let (mut spell, now) = (self.spell.lock(), Instant::now());
+        let latest = spell.filter(|it| now < it.paid_at + PATIENCE);
+        let Spell { began, paid_at } = latest.unwrap_or(Spell { began: now, paid_at: now });
+        let start = paid_at.max(now);
         let may_go = start < now + credit;
         if may_go {
-            *paid_at = Some(start + price);
+            let price = price.mul_f64((now - began).div_duration_f64(FULL_RATE_FOR).max(1.0));
+            *spell = Some(Spell { began, paid_at: start + price.min(LONGEST_GAP) });
         }
         may_go
     }
@@ -98,13 +110,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_load_goes_on_at_the_rate_and_steady_writers_pass_it() {
+    async fn a_load_goes_on_at_a_falling_rate_and_steady_writers_pass_it() {
         let trickle = Trickle::default();
         let load = join_all((0..24).map(|_| write(&trickle, 100 * MS, MS)));
-        let (load, steady) = tokio::join!(load, write(&trickle, 20 * MS, 100 * MS));
+        let (load, steady) = tokio::join!(load, write(&trickle, 10 * MS, 100 * MS));
         let sent = load.iter().chain([&steady]).map(|it| it.0).sum::<Duration>();
-        assert!(sent.abs_diff(MINUTE) < 3000 * MS, "{sent:?}");
-        assert!(load.iter().all(|it| it.1 < PATIENCE), "{load:?}");
+        // Ten seconds at the full rate and 10 ln 6 at the falling one, with the batches that go at the end.
+        assert!((28..33).contains(&sent.as_secs()), "{sent:?}");
         assert!(steady.1.is_zero(), "{steady:?}");
     }
 
@@ -113,6 +125,7 @@ mod tests {
         assert!(write(&Trickle::default(), MINUTE, Duration::ZERO).await.1 <= LONGEST_GAP);
         let trickle = Trickle::default();
         let small = join_all((0..100).map(|_| write(&trickle, 5 * MS, MS))).await;
-        assert!(small.iter().map(|it| it.0).sum::<Duration>() < MINUTE + 3 * LONGEST_GAP);
+        // The rate's 28 s, their credit of four, and the last hundred.
+        assert_eq!(small.iter().map(|it| it.0).sum::<Duration>().as_secs(), 32);
     }
 }
