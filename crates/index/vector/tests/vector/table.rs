@@ -16,6 +16,15 @@ fn tags(document: u32) -> [u8; 2] {
     [(document % 200) as u8, if document % 50 == 7 { ANY_TAG } else { (document / 7 % 254) as u8 }]
 }
 
+fn train_cells(partition: &mut Partition, dims: usize) {
+    let mut sample = Sample::new(dims);
+    partition.sample(3000, &mut sample);
+    let generation = Generation(1);
+    partition.apply(&train(generation, &sample, 32, 1, &|| false).unwrap());
+    partition.apply(&Directive::Tolerate { generation, tolerance: 0.5 });
+    partition.apply(&Directive::Move { generation, below: Assignment::SHARES });
+}
+
 #[test]
 fn the_table_gives_the_lists_of_the_segments_at_any_width() {
     for (dims, scale, crowd) in
@@ -26,12 +35,7 @@ fn the_table_gives_the_lists_of_the_segments_at_any_width() {
         let scaled = |vectors: Vec<f32>| Vec::from_iter(vectors.into_iter().map(|value| value * scale));
         let mut partition = Partition::new(dims);
         partition.add(&scaled(topics.vectors(random, 6000, 1.0)), true);
-        let mut sample = Sample::new(dims);
-        partition.sample(3000, &mut sample);
-        let generation = Generation(1);
-        partition.apply(&train(generation, &sample, 32, 1, &|| false).unwrap());
-        partition.apply(&Directive::Tolerate { generation, tolerance: 0.5 });
-        partition.apply(&Directive::Move { generation, below: Assignment::SHARES });
+        train_cells(&mut partition, dims);
         let mut writer = partition.table(tags);
         // These fill tails, and have some cells rewritten. A zero vector has a sketch of no length.
         let crowd = Topics(topics.0[..1].to_vec()).vectors(random, crowd, 0.01);
@@ -72,6 +76,30 @@ fn the_table_gives_the_lists_of_the_segments_at_any_width() {
             let filter = is_filtered.then(|| TagFilter::new(values.clone(), leading));
             let found = partition.search_in(search, Some((writer.table(), filter)));
             assert_eq!(found, partition.search(search), "{dims} dimensions, query {number}");
+        }
+    }
+}
+
+/// The bars of a search's first cells are guessed from the entries that pass, as if most of their rows were eligible.
+#[test]
+fn rows_below_a_guessed_bar_are_found_if_those_above_it_are_not_eligible() {
+    for dims in [64, 384] {
+        let random = &mut StdRng::seed_from_u64(dims as u64);
+        let topics = Topics::new(random, dims, 40);
+        let mut partition = Partition::new(dims);
+        partition.add(&topics.vectors(random, 24_000, 1.0), true);
+        train_cells(&mut partition, dims);
+        let writer = partition.table(tags);
+        let eligible: FixedBitSet = (0..partition.documents() as usize).step_by(50).collect();
+        for query in topics.vectors(random, 5, 1.0).chunks(dims) {
+            let query = Vectors::quantize(query, dims).unwrap();
+            let search =
+                Search { eligible: Some(&eligible), listing_cost: Some(1001), ..Search::new(&query) };
+            let every_tag = TagFilter::new([None, None], 0);
+            assert_eq!(
+                partition.search_in(search, Some((writer.table(), Some(every_tag)))),
+                partition.search(search)
+            );
         }
     }
 }
