@@ -305,6 +305,7 @@ impl Judge<'_> {
     fn explain_misses(&mut self, missed: &[(f64, u64)], ranking: &[(f64, u64)], found: &HashSet<u64>) {
         let Job { question, query, .. } = self.job;
         let rounding = USUAL_ROUNDING * (query.tokens.len() / self.corpus.shape().token_dims) as f64;
+        let start = String::from_iter(query.wording.text.chars().take(60));
         let last_hit = ranking.iter().rposition(|(_, document)| found.contains(document));
         for &(score, document) in missed {
             let place = ranking.iter().position(|&(_, other)| other == document);
@@ -317,10 +318,11 @@ impl Judge<'_> {
                 [None, _] => "the dense stage missed it",
                 [Some(_), _] => "it ties with the last keyword candidate, or rounding was unusual",
             };
-            let count = missed.len();
             let example = format!(
-                "{count} for {:?} ({question:?}): ranks {ranks:?}, {lead:.4} ahead",
-                query.wording.text
+                "one of {} for {start:?} ({} {}): keyword and dense ranks {ranks:?}, {lead:.6} ahead of the last hit",
+                missed.len(),
+                query.kind,
+                question.number
             );
             self.top_ten_misses.add(reason, example);
         }

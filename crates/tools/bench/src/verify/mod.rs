@@ -9,7 +9,7 @@ mod history;
 mod reading;
 mod staleness;
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{cmp::Reverse, collections::BTreeMap, time::Instant};
 
 use rayon::prelude::*;
 use serde::Serialize;
@@ -65,9 +65,7 @@ pub fn verify(corpus: &Corpus, run: &Run) -> Verification {
     let mut verification =
         Verification { answers_checked: samples.len(), undecidable: undecidable.len(), ..Default::default() };
     verification.recall_by_window = run.plan.windows().map(|_| Share::default()).collect();
-    for ((Judgement { quality, violations, top_ten_misses }, job), sample) in
-        judged.iter().zip(&jobs).zip(&samples)
-    {
+    for ((Judgement { quality, violations, .. }, job), sample) in judged.iter().zip(&jobs).zip(&samples) {
         *verification.recall_by_kind.entry(job.query.kind).or_default() += quality.recall();
         if let Some(window) = run.plan.window_of(run.plan.time_of(sample.pages[0].stages.dense.commit_time)) {
             verification.recall_by_window[window] += quality.recall();
@@ -75,10 +73,13 @@ pub fn verify(corpus: &Corpus, run: &Run) -> Verification {
         if let Share { found, of: of @ 1.. } = quality.top_ten_overlap {
             *verification.pages_by_misses.entry(of - found).or_default() += 1;
         }
-        verification.top_ten_misses.merge(top_ten_misses);
         verification.quality.merge(quality);
         verification.violations.merge(violations);
     }
+    // The worst pages give the examples.
+    let mut misses = Vec::from_iter(judged.iter().map(|it| &it.top_ten_misses));
+    misses.sort_by_key(|own| Reverse(own.total()));
+    misses.into_iter().for_each(|own| verification.top_ten_misses.merge(own));
     run.searches.iter().for_each(|part| verification.violations.merge(&part.violations));
     verification.staleness = staleness::judge(run, &history, &mut verification.violations);
     Verification { seconds: started.elapsed().as_secs_f64(), ..verification }
