@@ -10,15 +10,15 @@ Every result has the same bits as before.
 ## Results
 
 Six million documents in 21 segments, one thread's CPU time, the old and the new code taking turns in one process. The Zen 3 was heavily loaded.
-Each figure is the old time over the new.
+Each figure is the old time over the new. On Zen 4 the new code also ran timers of its own, which cost it a few percent.
 
 | Search | Zen 3, AVX2 | Zen 4, AVX-512 |
 | --- | --- | --- |
-| Words, with the workload's filters | 1.3 (1,263 to 930 µs at best) | 0.93-1.0 |
-| Pasted paragraphs | 1.5 (7.9 to 5.2 ms; p99 20.3 to 14.6) | 1.04-1.10 |
+| Words, with the workload's filters | 1.24-1.31 (1,432 to 1,107 µs) | 0.93-1.0 |
+| Pasted paragraphs | 1.46-1.56 (7.6 to 5.2 ms; p99 18 to 12) | 1.04-1.10 |
 | No filter; a court; years; both | 1.38; 1.17; 1.22; 1.05-1.10 | A court: 1.0 |
-| One word | 0.85 (152 to 180 µs) | 0.75 (178 to 235 µs) |
-| Two to four words | 1.06-1.25 | 0.8 (361 to 467 µs) |
+| One word | 0.8 (144 to 184 µs) | 0.75 (178 to 235 µs) |
+| Two to four words | 1.05-1.15 | 0.8 (361 to 467 µs) |
 | Connectors and citations | 1.0 | |
 | Texts of 1,000 words: words; paragraphs | 1.04; 1.13 | |
 | Words that 50,000 near copies among a million all have | 0.8 | |
@@ -55,7 +55,7 @@ The [prototype of runs and planes](keyword-tiers.patch) was to be built if it ga
 
 - **One point at which a sketch turned from coarse to full.** Near copies lie together, anywhere in a segment, and have the same words in every row. Their cells were coarse
   and each bounded four rows, so all became finalists: 4.8 times dearer for words, 5.8 for paragraphs. No corpus of mine had shown it. A bit for each *step* of a segment, a cap on
-  the rounding term, and reading finalists' cells in vectors brought that to 1.24 and 1.08.
+  the rounding term, and reading finalists' cells in vectors brought that to 1.24 and 1.1-1.2.
 - **Tuning on one processor.** The first version gained 1.32 with AVX2 and lost 6% with AVX-512, where the old loop already waited for memory.
 - **No gain:** real loads in place of prefetches, a list of the next piece's addresses, a longer fixed copy in the cursor, other limits for crowded conditions, and their prefetch distances.
 - **Sweeping segments from 32,000 rows on** gave 4% for courts alone, and was dropped.

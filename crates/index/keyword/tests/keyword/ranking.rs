@@ -391,3 +391,33 @@ fn groups_with_gaps_of_any_size_between_them_lose_no_row() {
         }
     }
 }
+
+/// A sketch's cells are full where the copies lie, so they change kind many times, and each word's elsewhere.
+#[test]
+fn runs_of_near_copies_rank_as_an_unpruned_search_does() {
+    let random = &mut StdRng::seed_from_u64(13);
+    let mut texts = Vec::new();
+    while texts.len() < 100_000 {
+        let original = random_text(random, 60, 6);
+        texts.extend(
+            (0..random.random_range(1..6000)).map(|_| format!("{original} {}", random_text(random, 400, 2))),
+        );
+        texts.extend((0..random.random_range(1..9000)).map(|_| random_text(random, 400, 8)));
+    }
+    let (parts, visible) = (one_segment(&texts), vec![true; texts.len()]);
+    let searcher = Searcher::new(&parts, &visible);
+    for (words, share) in [(1, 1.0), (3, 1.0), (8, 1.0), (40, 1.0), (8, 0.3), (40, 0.002)] {
+        let (query, passes) =
+            (plain(&random_text(random, 80, words)), random_flags(random, texts.len(), share));
+        let (statistics, all) = (searcher.statistics(&query), searcher.best(&query, usize::MAX));
+        let expected = Vec::from_iter(all.into_iter().filter(|hit| passes[hit.0]).take(60));
+        let filter = (share < 1.0).then_some(&passes[..]);
+        for instructions in Instructions::available() {
+            assert_eq!(
+                searcher.best_with(instructions, &query, &statistics, filter, 60),
+                expected,
+                "{query:?}"
+            );
+        }
+    }
+}
