@@ -108,3 +108,21 @@ Reading fewer of a block's lines saves little, since the processor streams a who
 What is left is to read fewer entries. Real queries have a recall of 0.985, and a tolerance half as high again takes a quarter off for 0.971. But [made-up details](dense-juries.md) have none to spare.
 
 The rest of a search is small. On a real shard's search threads, the token stage was 1.0-1.5%, the store's views and lists 1.1-1.5%, the allocator 1.2-1.4%, and metering and the scheduler 0.4%. We left them alone.
+
+## The top ten that differ
+
+One long run of 0.5.0 shared 123 of 130 hits with an exact float pipeline, which is 0.946. Its answers were not kept, so the checker now gives the likeliest reason for each miss.
+
+| Run | Overlap | Pages with 0; 1; 2; 8 misses | Token scores within rounding | The dense stage missed it | A document that is no exact candidate took its place | Other |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 million on 64 cores, before these changes | 536 of 545 | 46; 9; 0; 0 | 3 | 4 | 2 | 0 |
+| 600,000 on one machine | 5,768 of 5,815 | 584; 35; 2; 1 | 33 | 6 | 7 | 1 |
+
+Misses mostly come one to a page, but one page lost eight. Such a page among 13 gives 0.94 by itself, so that figure needs no fault, and a verdict needs far more pages.
+We take it for a group of near-duplicates whose token scores rounding has reordered, but did not look at that page.
+
+## Thin recall at 384 dimensions
+
+With 200,000 stand-in documents in one partition, unfiltered recall@100 was 0.955 over 401 searches, and 0.951 with 5,000 near-duplicates. The last was the same before and after these changes. Real text had 0.983.
+One cluster of such a size, whose audit had chosen a tolerance of 0.090, had 0.942 over about 20 searches. The audits here chose 0.024 and 0.030, and expected 0.968 or more.
+They overlook the rows that signs hide, which is our guess for the gap. **Neither that nor the 0.090 has been traced.**
