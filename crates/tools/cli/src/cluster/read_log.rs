@@ -13,8 +13,10 @@ use tokio::sync::oneshot;
 
 use super::{log_file::Format, log_queue::LogQueue};
 
-/// A round costs about as much as a search, so rounds that serve several readers are this far apart. A lone reader never waits.
-const BUSY_PAUSE: Duration = Duration::from_millis(4);
+/// A round costs about half as much as a search. So rounds are this far apart...
+const BUSY_PAUSE: Duration = Duration::from_millis(12);
+/// ...for this long after one that served several readers. A lone reader never waits.
+const BUSY_FOR: Duration = Duration::from_millis(250);
 /// Well within the bound of the log's queue.
 const WRITE_BYTES: usize = 1 << 20;
 
@@ -41,7 +43,7 @@ impl ReadLog {
 
     fn serve(&self, mut queue: &LogQueue, format: Format, sync: impl Fn() -> io::Result<()>) {
         let (state, added) = &*self.0;
-        let (mut lines, mut is_failing) = (String::new(), false);
+        let (mut lines, mut is_failing, mut busy_until) = (String::new(), false, Instant::now());
         loop {
             let mut state = state.lock();
             state.round_began = None;
@@ -65,9 +67,12 @@ impl ReadLog {
                 tracing::error!(%error, "this log could not be synced");
             }
             is_failing = synced.is_err();
-            let (is_kept, is_busy) = (!is_failing && queue.lines_lost() == lines_lost, round.len() > 1);
+            let is_kept = !is_failing && queue.lines_lost() == lines_lost;
+            if round.len() > 1 {
+                busy_until = began + BUSY_FOR;
+            }
             round.into_iter().filter(|_| is_kept).for_each(|(_, kept)| _ = kept.send(()));
-            if is_busy {
+            if began < busy_until {
                 thread::sleep(BUSY_PAUSE.saturating_sub(began.elapsed()));
             }
         }
