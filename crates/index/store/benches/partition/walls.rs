@@ -54,7 +54,7 @@ impl Bench {
         }
     }
 
-    /// Some hide the earliest filings, and some the smallest courts.
+    /// They hide the earliest filings, the smallest courts, or whole opinions. Only the last have to do with the vectors.
     fn walls(&self) -> Vec<(String, Scope)> {
         let step = (self.corpus.shape().documents / SAMPLED_DOCUMENTS).max(1) as usize;
         let documents = (0..self.corpus.shape().documents).step_by(step);
@@ -62,6 +62,8 @@ impl Bench {
         let (mut days, mut courts): (Vec<_>, Vec<_>) = sample.iter().map(|it| (it.filed, it.court)).unzip();
         days.sort_unstable();
         courts.sort_unstable_by(|a, b| b.cmp(a));
+        let mut cases = Vec::from_iter(sample.iter().filter_map(|it| Some(format!("o{}", it.case?))));
+        cases.sort_unstable();
         let mut walls = vec![("none".into(), Scope::Whole)];
         let mut add = |field: &str, hidden: usize, condition| {
             let wall = Wall::new(&Filter(vec![Filter(vec![(field.into(), condition)]).negated()]));
@@ -70,8 +72,12 @@ impl Bench {
         };
         for share in HIDDEN_SHARES {
             let place = (share * sample.len() as f64) as usize;
-            let first = Bound::Excluded(Scalar::Text(days[place].to_string()));
-            add("filed", place, Condition::Range(Bound::Unbounded, first));
+            let before =
+                |first: String| Condition::Range(Bound::Unbounded, Bound::Excluded(Scalar::Text(first)));
+            add("filed", place, before(days[place].to_string()));
+            if let Some(first) = cases.get(place) {
+                add("case", place, before(first.clone()));
+            }
             let mut hidden = Vec::from_iter(courts.iter().copied().filter(|&court| court > courts[place]));
             let count = hidden.len();
             hidden.dedup();

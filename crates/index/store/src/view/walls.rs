@@ -18,10 +18,10 @@ use std::{
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Filter};
+use tidemark_core::{Commit, Condition, Filter};
 use tidemark_fields::Sought;
 use tidemark_requests::{Gather, ReadError, Wall};
-use tidemark_segment::{Stopped, verify_reads};
+use tidemark_segment::{RowFilter, Stopped, verify_reads};
 
 use super::Reader;
 use crate::{
@@ -33,6 +33,8 @@ use crate::{
 
 /// A wall takes one to three bits a row, so this keeps over a hundred for a shard of three million filings.
 const KEPT_BYTES: usize = 128 << 20;
+const SAMPLED_ROWS: usize = 64;
+const MOSTLY: f32 = 0.7;
 
 type Segments = [Arc<Segment<KeywordFormat>>];
 
@@ -63,6 +65,8 @@ struct Hidden {
     segment: Weak<Segment<KeywordFormat>>,
     rows: FixedBitSet,
     count: usize,
+    /// Evenly spaced among them.
+    sample: Box<[u32]>,
 }
 
 /// Includes the ordinal of every hidden row. A wall's screens share it, and bits are only ever set. Ordinals past its end wrap.
@@ -153,7 +157,10 @@ impl Store {
             suspects
         });
         let bytes = 8 * wall.as_bytes().len()
-            + hidden.iter().map(|it| size_of::<Hidden>() + it.rows.len() / 8).sum::<usize>()
+            + hidden
+                .iter()
+                .map(|it| size_of::<Hidden>() + size_of_val(&*it.sample) + it.rows.len() / 8)
+                .sum::<usize>()
             + suspects.as_ref().map_or(0, |it| size_of_val(&*it.0))
             + size_of::<Screen>();
         let screen =
@@ -171,7 +178,8 @@ impl Hidden {
         rows.difference_with(&segment.format.fields.matcher_of(wall)?.rows());
         let count = rows.count_ones(..);
         let rows = if count == 0 { FixedBitSet::new() } else { rows };
-        Ok(Self { segment: Arc::downgrade(segment), rows, count })
+        let sample = rows.ones().step_by(count.div_ceil(SAMPLED_ROWS).max(1)).map(|row| row as u32).collect();
+        Ok(Self { segment: Arc::downgrade(segment), rows, count, sample })
     }
 }
 
@@ -215,11 +223,38 @@ impl Reader<'_> {
     }
 
     /// Adds a wall that hides much to the search's filter, so that the stages pass over its rows in bulk. That changes no answer.
-    pub fn narrowed<'r>(&self, request: &'r Gather) -> Cow<'r, Gather> {
-        let Some(screen) = self.screen.as_ref().filter(|it| it.suspects.is_none()) else {
-            return Cow::Borrowed(request);
+    pub fn narrowed<'r>(
+        &self,
+        request: &'r Gather,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Cow<'r, Gather>, Stopped> {
+        let Some(screen) = &self.screen else { return Ok(Cow::Borrowed(request)) };
+        let both = || Filter(request.filter.0.iter().chain(&screen.filter.0).cloned().collect());
+        let filter = if self.is_mostly_walled(screen, &request.filter, stop)? {
+            // The stages take a filter's conditions to be independent, and would seek far more rows than there are. This is counted.
+            Filter(vec![(Filter::ANY.into(), Condition::Any(vec![both()]))])
+        } else if screen.suspects.is_none() {
+            both()
+        } else {
+            return Ok(Cow::Borrowed(request));
         };
-        let both = request.filter.0.iter().chain(&screen.filter.0).cloned();
-        Cow::Owned(Gather { filter: Arc::new(Filter(both.collect())), ..request.clone() })
+        Ok(Cow::Owned(Gather { filter: Arc::new(filter), ..request.clone() }))
+    }
+
+    /// Whether a filter seems to pass few rows but hidden ones, as it does if it names a walled matter. It goes by one segment.
+    fn is_mostly_walled(
+        &self,
+        screen: &Screen,
+        filter: &Filter,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<bool, Stopped> {
+        let fullest = self.keyword.snapshot.segments.iter().zip(&screen.hidden).max_by_key(|it| it.1.count);
+        let Some((segment, hidden)) = fullest.filter(|it| it.1.count > 0 && !filter.0.is_empty()) else {
+            return Ok(false);
+        };
+        let matcher = segment.format.fields.matcher(filter, stop)?;
+        let passing = hidden.sample.iter().filter(|&&row| matcher.matches(row)).count();
+        let walled = (hidden.count * passing) as f32 / hidden.sample.len() as f32;
+        Ok(walled > MOSTLY * matcher.share() * segment.rows() as f32)
     }
 }
