@@ -1,0 +1,77 @@
+# Walls
+
+## The problem
+
+Every search key read everything, and nothing recorded it. A buyer's trial put a proxy in front that added a filter. `GET /v1/documents`, `read`, a colleague's
+receipt and a filter's warning all passed it. The targets were that a leak be hard to write, and that a wall which hides 1% cost a search under 10%.
+
+## Where the wall goes
+
+| Option | Verdict |
+| --- | --- |
+| The gateway adds it to each request's filter | Not built. Over half of the calls have no filter, and each new one would have to remember. It would also make every dense search a filtered one, which reads whole sketches and tests keyword rows |
+| A field of each request | Not built. The same forgetting |
+| A thread-local, as the level is | Not built. It has a default |
+| In the envelope of every call. Only a scoped store can pin a view, and its reader hides rows in the few places that judge a document | Chosen. A call for token scores was added within the hour. It had to take a scope to compile, and applied the wall |
+
+The reads for the cluster's own work refuse a wall. One ignores it on purpose: the standings of a receipt's hits, since a walled answer there would read as "not sealed".
+
+The store keeps unscoped shorthands for its tests. A shard's calls can't reach them, since the scoped methods of the same names hide them.
+
+## In the stages
+
+A wall is put to each segment once, and kept. The stages then test only the documents that they would take, by one bit for each ordinal. That is slow if much is hidden,
+so past a quarter the wall also joins the filter.
+
+That choice depends on a replica's dead rows, so it must change no answer. Two things in the dense stage did depend on having a filter: how a sketch is weighed, and whether
+few matches are scored exactly. Both now go by the search's own conditions. So a walled document is to a dense pass what a lagging one is. The test of partitionings mixes
+both ways among its partitions, and gets the same bits.
+
+One partition of a million passages of real text, at rest, with the workload's searches. Thread CPU of prepare, gather and fetch, with the walls in turns of 200 searches, on a busy machine:
+
+    cargo bench -p tidemark-store --bench partition -- DIR --documents 1000000 --opinions OPINIONS --walls --searches 2400 --recall 400
+
+| The wall hides | Cost by dates, at first | By dates | By courts | By whole opinions | Least mean recall, unfiltered |
+| --- | --- | --- | --- | --- | --- |
+| Nothing (1.0-1.2 ms) | 1 | 1 | 1 | 1 | 0.977 |
+| 1% | 1.04 | 1.04-1.08 | 1.03-1.07 | 1.05 | 0.977 |
+| 10% | 2.21 | 1.06-1.08 | 1.03-1.07 | 1.06 | 0.976 |
+| 50% | 5.53 | 2.3-2.4 | 1.9-2.1 | 1.5 | 0.974 |
+| 90% | 5.35 | 3.3-3.4 | | 2.5 | 0.981 |
+| 99% | 1.00 | 0.97-1.05 | | 1.10 | 0.989 |
+| 99.9% | 0.73 | 0.73-0.77 | | 0.80 | 0.998 |
+
+Ranges are of three runs. Searches with filters of their own had a recall of 0.985 or more.
+
+**The wrong guess** is in the first column. I took the share of all rows that a wall hides to decide its cost. It is the share of the rows *that the search's filter passes*. A search for
+years behind the wall judged each of their filings in turn. That is also how someone would probe for a matter, and the time told its size. Now 64 hidden rows are put to the filter, and if most
+of what it passes is hidden, the two become one counted set.
+
+Walls that hide 50-90% still cost two or three times as much. The table of cells has no tags for a `$not`, and the hidden rows are scored before they are tested.
+
+UNWALLED
+
+## What still shows
+
+The contract leaves BM25's statistics to the cluster. They tell more than I first wrote in the guide: the legal ranking weighs a passage by the rarity of all the query's words, so a score
+shows whether *any* filing has a word. Statistics for each wall would take a tally for each.
+
+Thinking through receipts found two leaks that no hit's fields cover. A receipt of `like` or `cites` names its filing, and its hits describe that. And `left_out` counts the issuer's filings.
+A receipt now has a mark of its wall, and both are withheld behind any other.
+
+## The record of reads
+
+The logger makes its caller wait for one write a line, so these events go round it. Two gateways of one cluster took the same searches at the same time, one with `--audit-reads` and its log on a disk.
+The figures are its CPU for a search over the other's, which was 430-1,100 µs:
+
+| Searches a second | Rounds at least 4 ms apart | 12 ms, and for 250 ms after any shared one |
+| --- | --- | --- |
+| 100 | | 1.21 |
+| 300 | 1.25 | 1.09 |
+| 700 | | 1.01, 1.00 |
+| About 1,000 | 1.13, 1.10 | 1.01 |
+
+A round's write and sync take about 0.3 ms of CPU, which at 700 a second is 7%. The gateway gains most of that back, probably since its answers then leave together. The price is 10 ms at the median.
+Answering after the write, and syncing later, would cost no time. But a power cut could then lose the record of an answer that was sent.
+
+The wait comes after staleness is judged, so the gate adds it to the answer's figures and checks the limit again.
