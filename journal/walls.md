@@ -59,6 +59,16 @@ shows whether *any* filing has a word. Statistics for each wall would take a tal
 Thinking through receipts found two leaks that no hit's fields cover. A receipt of `like` or `cites` names its filing, and its hits describe that. And `left_out` counts the issuer's filings.
 A receipt now has a mark of its wall, and both are withheld behind any other.
 
+A model that wrote none of it then tried 276 requests as a walled user, and found one more. `at` may mix commits. With an old hold's keyword commit, from before a filing went behind the wall, and today's vector commits,
+four searches gave back a walled revision's whole vector.
+
+| Option | Verdict |
+| --- | --- |
+| Also test the newest text | It differs between replicas, so pages would not repeat |
+| Refuse an `at` whose commits are far apart | An honest view from just after an outage could not be repeated |
+| Always require one revision | Every edit would make its filing vanish for a moment |
+| Require it if the view's commits are over 15 s apart | Chosen. It follows from the commits alone. The vectors of the revisions next to a move can still show, as can a correction of the same revision, unless the move deletes the old one |
+
 ## The record of reads
 
 The logger makes its caller wait for one write a line, so these events go round it. Two gateways of one cluster took the same searches at the same time, one with `--audit-reads` and its log on a disk.

@@ -18,7 +18,7 @@ use crate::{
     segment::{Location, Segment},
     store::with_index,
     table::{Document, Ordinal, Version},
-    view::{Halt, Pinned, Reader, check},
+    view::{Halt, Pinned, Reader, are_far_apart, check},
 };
 
 /// A read ends with the document that takes its content past this. The caller asks again for the rest.
@@ -291,9 +291,13 @@ impl Scoped<'_> {
             let Some((screen, keyword)) = &screened else { return false };
             let ordinal = self.documents.table.find_all([key].into_iter())[0];
             ordinal.zip(seals).is_none_or(|(ordinal, seals)| {
-                let view = View { at: Commits { keyword: text_at, ..seals }, seals };
-                let born = self.documents.table.sight(ordinal, &view).born.keyword;
+                let mut view = View { at: Commits { keyword: text_at, ..seals }, seals };
+                view.at[F::INDEX] = request.at;
+                let describe = |version: &Version| (version.born(), version.revision());
+                let held = self.documents.table.lock(ordinal).unsealed(&view).map(|it| it.map(describe));
+                let (born, revision) = held.keyword.unzip();
                 screen.hides(&keyword.snapshot.segments, ordinal, born)
+                    || are_far_apart(keyword.stamp, pinned.stamp) && held[F::INDEX].map(|it| it.1) != revision
             })
         };
         let mut bytes = 0;

@@ -297,7 +297,10 @@ impl Reader<'_> {
     /// Includes every ineligible document that the keyword index holds. Nothing, if there are more than `most`.
     fn suspects(&self, same_revision: bool, most: usize) -> Option<Vec<Ordinal>> {
         let unusual = &self.documents.table.unusual;
-        let revised = same_revision.then(|| unusual.revised.members()).into_iter().flatten();
+        let revised = (same_revision || self.walls_mixed_revisions())
+            .then(|| unusual.revised.members())
+            .into_iter()
+            .flatten();
         let sealed = unusual.sealed_at(self.view.at.keyword, most + 1);
         let mut suspects =
             Vec::from_iter(sealed.into_iter().chain(revised).chain(unusual.doubted.members()).take(most + 1));

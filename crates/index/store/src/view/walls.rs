@@ -2,6 +2,8 @@
 //!
 //! A row's fields never change, so a wall is put to each segment once, and the result is kept for the caller's later reads.
 //! To such a caller, a document is unknown unless the view has an unsealed keyword row of it that is not hidden.
+//! That row vouches for the document's vectors, and in a view whose commits are [far apart](are_far_apart), only for those of
+//! its own revision.
 //!
 //! The stages meet documents by their ordinals, and finding a row takes two cache misses. So the ordinals of hidden rows
 //! are kept too, as **suspects**, and only those are looked up. Most walls hide little, and then cost a search one bit for
@@ -18,7 +20,7 @@ use std::{
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Condition, Filter};
+use tidemark_core::{Commit, CommitStamp, Condition, Filter};
 use tidemark_fields::Sought;
 use tidemark_requests::{Gather, ReadError, Wall};
 use tidemark_segment::{RowFilter, Stopped, verify_reads};
@@ -35,8 +37,16 @@ use crate::{
 const KEPT_BYTES: usize = 128 << 20;
 const SAMPLED_ROWS: usize = 64;
 const MOSTLY: f32 = 0.7;
+/// Longer than one index usually lags behind another.
+const FAR_APART_MS: u64 = 15_000;
 
 type Segments = [Arc<Segment<KeywordFormat>>];
+
+/// A caller may name any commits that are kept. If an old text vouched for vectors of any age, one hold would show those of every
+/// revision that the filing has had since it went behind the wall.
+pub fn are_far_apart(text: CommitStamp, vectors: CommitStamp) -> bool {
+    text.time.0.abs_diff(vectors.time.0) > FAR_APART_MS
+}
 
 /// The screens that were used last.
 #[derive(Default)]
@@ -201,7 +211,17 @@ impl Reader<'_> {
     /// As [`Screen::hides`].
     #[inline]
     pub fn is_walled(&self, ordinal: Ordinal, born: Option<Commit>) -> bool {
-        self.screen.as_ref().is_some_and(|it| it.hides(&self.keyword.snapshot.segments, ordinal, born))
+        self.screen.as_ref().is_some_and(|screen| {
+            screen.hides(&self.keyword.snapshot.segments, ordinal, born)
+                || self.walls_mixed_revisions()
+                    && self.documents.table.sight(ordinal, &self.view).has_mixed_revisions
+        })
+    }
+
+    #[inline]
+    pub(super) fn walls_mixed_revisions(&self) -> bool {
+        let vectors = [self.dense.stamp, self.token.stamp];
+        self.screen.is_some() && vectors.into_iter().any(|it| are_far_apart(self.keyword.stamp, it))
     }
 
     /// The same for a document that has yet to be looked up.

@@ -32,3 +32,4 @@ mod stamps;
 mod stress;
 mod tombstones;
 mod upgrade;
+mod walls;
