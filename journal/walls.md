@@ -54,7 +54,7 @@ UNWALLED
 ## What still shows
 
 The contract leaves BM25's statistics to the cluster. They tell more than I first wrote in the guide: the legal ranking weighs a passage by the rarity of all the query's words, so a score
-shows whether *any* filing has a word. Statistics for each wall would take a tally for each.
+shows whether *any* filing has a word. The twin test met them too, in one of its first 28 histories: other titles were the `similar_name`s. Statistics for each wall would take a tally for each.
 
 Thinking through receipts found two leaks that no hit's fields cover. A receipt of `like` or `cites` names its filing, and its hits describe that. And `left_out` counts the issuer's filings.
 A receipt now has a mark of its wall, and both are withheld behind any other.

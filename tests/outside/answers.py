@@ -119,6 +119,8 @@ class View:
         passing = np.ones(len(places), bool)
         if walled.is_walled(self.record):
             passing &= walled.passing(pool, self.record["key"], places)
+            for held in self.held.values() if walled.is_far_apart(self.answer) else ():
+                passing &= (held == 0) | (held == self.held["keyword"])
         if "court" in tests:
             passing &= np.isin(pool.courts, [int(court[1:]) for court in tests["court"]])[places]
         if "year" in tests:

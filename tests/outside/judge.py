@@ -9,6 +9,7 @@ import os
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -198,7 +199,8 @@ class Judge:
     def under(self, states: dict[str, State], record: Json, seals: Seals) -> Iterator[Verdict]:
         kind = record["kind"]
         if kind == "read":
-            yield from reads.read(record, states[record["index"]], seals)
+            may_be_walled = partial(walled.may_hide, self.texts.pool, self.model, record)
+            yield from reads.read(record, states[record["index"]], seals, may_be_walled)
             yield from walled.read(self.texts.pool, self.model, record) if walled.is_walled(record) else ()
             return
         view = View(self.texts, record, states, seals)
@@ -245,7 +247,7 @@ class Judge:
         status, request = record["status"], record["request"]
         error = record["answer"]["error"] if isinstance(record["answer"], dict) else {}
         if status == 404 and record["kind"] == "get":
-            if walled.is_walled(record):
+            if walled.may_hide(self.texts.pool, self.model, record, record["doc"]):
                 return
             doc, session = record["doc"], numbers(request["session"])
             states = {index: self.model.saved[index].through(session[index]) for index in INDEXES}

@@ -284,6 +284,10 @@ LIES: dict[str, Lie] = {
     "erased.finishes": in_answer("erasure", phase="cleaning"),
     "walls.shown": lambda record: record.update(key="wes") if record["kind"] == "search" else None,
     "walls.read": lambda record: record["key"] == "wal" and record.update(key="wes"),
+    "sealed.looks_unknown, behind a wall": lambda record: record["key"] == "wal" and in_rows(1, 0)(record),
+    "full.found, behind a wall": lambda record: (
+        record["key"] == "wal" and refused("doc", 404, "not_found")(record)
+    ),
     "walls.receipt": keep_cited_hits,
     "errors.code": refused("repeats", 500, "internal"),
     "run.made_checks": refused("cites", 503, "unavailable"),

@@ -1,14 +1,13 @@
 """Checks of what one index says of given ids: a read's entries, and a write's `superseded`."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
-import walled
 from corpus import DRAFTS, Change, Json, name, number
 from model import Model, State, Verdict, is_beaten
 from seals import Seals
 
 
-def read(record: Json, state: State, seals: Seals) -> Iterator[Verdict]:
+def read(record: Json, state: State, seals: Seals, may_be_walled: Callable[[int], bool]) -> Iterator[Verdict]:
     check = "saved.read_back" if record.get("final") else "saved.read"
     rows = record["answer"]["documents"]
     yield check, [row[0] for row in rows] == record["request"]["ids"], "ids"
@@ -17,7 +16,7 @@ def read(record: Json, state: State, seals: Seals) -> Iterator[Verdict]:
         held = int(state.held[doc])
         if record.get("key"):
             allowed = {0} if held <= seals.must[doc] else {0, held} if held <= seals.may[doc] else {held}
-            allowed |= {0} if walled.is_walled(record) else set()
+            allowed |= {0} if may_be_walled(doc) else set()
             yield "sealed.looks_unknown", revision in allowed and not deleted, (doc, revision, deleted)
         else:
             stored = held, state.deletes[doc]

@@ -8,10 +8,11 @@ import random
 from collections.abc import Iterator
 
 from corpus import DRAFTS, INDEXES, Flags, Json, Pool, number
-from model import Model, Verdict
-from run import Run
+from model import Model, Verdict, seconds
+from run import Run, numbers
 
 HIDDEN_COURT, FIRST_YEAR = 3, 2010
+FAR_APART_SECONDS = 15
 # The first hides a few documents, and the second most.
 WALLS = {"wal": {"$not": {"court": f"c{HIDDEN_COURT}"}}, "wes": {"year": {"gte": FIRST_YEAR}}}
 
@@ -23,6 +24,25 @@ def is_walled(record: Json) -> bool:
 def passing(pool: Pool, key: str, places: Json) -> Flags:
     passes: Flags = pool.courts[places] != HIDDEN_COURT if key == "wal" else pool.years[places] >= FIRST_YEAR
     return passes
+
+
+def is_far_apart(answer: Json) -> bool:
+    """Then a text vouches only for vectors of its own revision."""
+    times = {index: seconds(stage["commit_time"]) for index, stage in answer["stages"].items()}
+    return any(abs(time - times["keyword"]) > FAR_APART_SECONDS for time in times.values())
+
+
+def may_hide(pool: Pool, model: Model, record: Json, doc: int) -> bool:
+    """False if every index had just one revision during a read or a get, and its one text passes."""
+    if not is_walled(record):
+        return False
+    session = numbers(record["request"]["session"])
+    saved = {index: model.saved[index].through(session[index]) for index in INDEXES}
+    text = int(saved["keyword"].versions[doc])
+    is_settled = text == model.received["keyword"].through(record["end"]).versions[doc] and all(
+        state.held[doc] == model.sent.through(record["end"]).puts[doc] for state in saved.values()
+    )
+    return not (is_settled and passing(pool, record["key"], pool.place(doc, text)))
 
 
 def hides(record: Json, hit: Json) -> bool:
@@ -50,7 +70,7 @@ def work(run: Run, key: str, think: float) -> None:
 
 def read(pool: Pool, model: Model, record: Json) -> Iterator[Verdict]:
     """A read of vectors reports no keyword commit, so any text since its session's may have passed."""
-    least = model.saved["keyword"].through(int(record["request"]["session"].split(".")[0])).versions
+    least = model.saved["keyword"].through(numbers(record["request"]["session"])["keyword"]).versions
     most = model.received["keyword"].through(record["end"]).versions
     for id_, revision, deleted, draft in record["answer"]["documents"]:
         doc = number(id_)

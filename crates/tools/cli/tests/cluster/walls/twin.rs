@@ -138,7 +138,8 @@ fn comparable(mut answer: Value, is_sorted: bool) -> Value {
         ];
         match value {
             Value::Object(keys) => {
-                keys.retain(|key, _| !FREE.contains(&key.as_str()));
+                // Which names are most alike goes by the rarity of their words, as scores do.
+                keys.retain(|key, value| !FREE.contains(&key.as_str()) && value != "similar_name");
                 keys.values_mut().for_each(strip);
             }
             Value::Array(all) => all.iter_mut().for_each(strip),
