@@ -49,7 +49,7 @@ of what it passes is hidden, the two become one counted set.
 
 Walls that hide 50-90% still cost two or three times as much. The table of cells has no tags for a `$not`, and the hidden rows are scored before they are tested.
 
-UNWALLED
+A caller with no wall pays one byte in each call, and a test for null for each document that a stage takes. That was not timed.
 
 ## What still shows
 
