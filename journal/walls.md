@@ -49,7 +49,8 @@ of what it passes is hidden, the two become one counted set.
 
 Walls that hide 50-90% still cost two or three times as much. The table of cells has no tags for a `$not`, and the hidden rows are scored before they are tested.
 
-A caller with no wall pays one byte in each call, and a test for null for each document that a stage takes. That was not timed.
+A caller with no wall pays one byte in each call, and a test for null for each document that a stage takes. Against a build without those tests, on 200,000 passages,
+ten pairs of runs side by side had means of 535 and 527 µs, with a spread of 480-625 in both. Four earlier pairs gave 1.03-1.18, but only one side's folder was a fresh copy.
 
 ## What still shows
 
@@ -68,6 +69,8 @@ four searches gave back a walled revision's whole vector.
 | Refuse an `at` whose commits are far apart | An honest view from just after an outage could not be repeated |
 | Always require one revision | Every edit would make its filing vanish for a moment |
 | Require it if the view's commits are over 15 s apart | Chosen. It follows from the commits alone. The vectors of the revisions next to a move can still show, as can a correction of the same revision, unless the move deletes the old one |
+
+A second model confirmed the case of a correction, at any distance. Closing it needs the time at which a row was born, and a shard forgets the times of expired commits.
 
 ## The record of reads
 
