@@ -119,10 +119,10 @@ One long run of 0.5.0 shared 123 of 130 hits with an exact float pipeline, which
 | 600,000 on one machine | 5,768 of 5,815 | 584; 35; 2; 1 | 33 | 6 | 7 | 1 |
 
 Misses mostly come one to a page, but one page lost eight. Such a page among 13 gives 0.94 by itself, so that figure needs no fault, and a verdict needs far more pages.
-We take it for a group of near-duplicates whose token scores rounding has reordered, but did not look at that page.
+That page's query had two words. The three misses that the report prints were keyword candidates, and each led the last hit's exact token score by 0.000011. So rounding swapped two groups of tied documents.
 
 ## Thin recall at 384 dimensions
 
 With 200,000 stand-in documents in one partition, unfiltered recall@100 was 0.955 over 401 searches, and 0.951 with 5,000 near-duplicates. The last was the same before and after these changes. Real text had 0.983.
 One cluster of such a size, whose audit had chosen a tolerance of 0.090, had 0.942 over about 20 searches. The audits here chose 0.024 and 0.030, and expected 0.968 or more.
-They overlook the rows that signs hide, which is our guess for the gap. **Neither that nor the 0.090 has been traced.**
+The program from before these changes also had 0.950 to 0.970 in such a cluster. Audits overlook the rows that signs hide, which is our guess for the gap. **Neither that nor the 0.090 has been traced.**
