@@ -33,7 +33,7 @@ async fn set(gateway: &Gateway, rank: usize, fields: Value) -> Result<Value, Ref
 
 async fn held(gateway: &Gateway, rank: usize) -> Value {
     let read = json!({"ids": [name(rank)], "session": format!("{}.0.0", stamp(gateway).await)});
-    gateway.read("keyword", read).await["documents"][0].take()
+    gateway.post_when_able("/v1/indexes/keyword/read", read).await.unwrap()["documents"][0].take()
 }
 
 #[tokio::test]
@@ -206,7 +206,12 @@ async fn the_command_patches_by_id_by_filter_and_from_a_file_and_splits_what_is_
         cluster.load(&[Filing { text, ..Filing::ranked(rank) }]).await;
     }
     let all = Value::from_iter((0..9).map(|rank| op(rank, json!({"unset": ["rank"]}))));
-    send(&cluster, &stamp(&cluster).await, all).await.unwrap_err().assert(413, "too_large", "in parts");
+    let batch = json!({"ops": all, "stamp": stamp(&cluster).await});
+    cluster.post_when_able("/v1/indexes/keyword/write", batch).await.unwrap_err().assert(
+        413,
+        "too_large",
+        "in parts",
+    );
     assert_says(
         &desk.run(&cluster, "patch --where court=ca1 --set status=open").await.unwrap(),
         &["9 filings"],
