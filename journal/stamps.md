@@ -34,6 +34,19 @@ A put that was acknowledged in commit c has a stamp below c. So a batch beats ev
 So an import makes one empty write for each index, and a Python writer one for each call, however many batches follow. Concurrent calls share one, at most every 20 ms.
 The cost falls on a lone caller that sends one small batch after another: each takes two commits where it took one.
 
+### An import's stamp comes before its input
+An import bounds its stamp by the commits in a status. A test failed once on a busy machine, and reading the code showed three ways in which that bound came after the input was read.
+A correction made in between was undone with no error.
+
+| Case | Now |
+| --- | --- |
+| The first status lacked a leader, so the stamp was taken after the input had been checked | The import waits for all leaders before it reads |
+| PDF and Word files were read before the first status | The status comes first |
+| A part of standard input was stamped when it ended, or when the part before it had been saved | A status is asked for as its first line is read. If that fails, the older bound stays |
+
+A stamp that is too early fails aloud, with `lost`, so it is the side to err on. A line thus loses to another writer's put that came after its part began.
+A stamp for each line would be exact, but would cut a fast stream into small batches. It was not built.
+
 ### Batches without a stamp
 This is the first design. The bounds now come [from the voters](dating-by-voters.md).
 

@@ -39,8 +39,9 @@ const SHORT_LAG_MS: u64 = 1000;
 
 pub struct Import {
     pub client: Client,
-    /// From before the input was first read.
     pub status: Status,
+    /// The newest commits from before any of the input was read.
+    pub began_after: PerIndex<Commit>,
     pub input: Input,
     pub survey: Survey,
     /// For the filings that have text and lack vectors.
@@ -100,7 +101,7 @@ impl Import {
             .map(|all| all.join(blake3::hash(self.status.cluster.as_bytes()).to_hex().as_str()));
         let history = history.as_deref();
         let bookmark = &Bookmark::new(&self, history);
-        let stamps = self.highest_stamps(bookmark).await?;
+        let stamps = self.highest_stamps(bookmark);
         let loader = self.loader().with_stamps_up_to(stamps);
         if !self.input.redact && self.survey.whole_files == 0 {
             let uncovered = SetOnce::new_with(Some(HashSet::new()));
@@ -144,17 +145,9 @@ impl Import {
     }
 
     /// The first commits after the import first began. They beat all that was saved by then, and no later correction.
-    async fn highest_stamps(&self, bookmark: &Bookmark) -> Result<PerIndex<Option<Commit>>, Error> {
-        // Only a leader knows an index's newest commit.
-        let after =
-            |status: &Status| status.indexes.map(|it| it.log.as_ref().map(|_| it.saved_commit.next()));
-        let mut bounds = vec![bookmark.stamps(), after(&self.status)];
-        // A redaction notes its stamps before it writes.
-        if self.input.redact && after(&self.status).values().any(Option::is_none) {
-            bounds
-                .push(after(&self.loader().status().await.map_err(|error| Error::Uncompared(error.into()))?));
-        }
-        Ok(PerIndex::from_fn(|index| bounds.iter().filter_map(|bound| bound[index]).min()))
+    fn highest_stamps(&self, bookmark: &Bookmark) -> PerIndex<Option<Commit>> {
+        let earlier = bookmark.stamps();
+        PerIndex::from_fn(|index| earlier[index].into_iter().chain([self.began_after[index].next()]).min())
     }
 
     /// No vectors are written until `uncovered` is known, and then none for its ids.
@@ -178,7 +171,6 @@ impl Import {
         if let Some(history) = history.filter(|_| !self.input.redact) {
             fed.clone().for_each(|index| forget_redactions(history, index));
         }
-        // An index that had no leader at first may have one now, and a model may take long over the first batch.
         join_all(fed.map(|index| loader.begin(index))).await;
         let loader = Arc::new(loader);
         let keep_stamps = || bookmark.keep_stamps(PerIndex::from_fn(|index| loader.stamp(index)));

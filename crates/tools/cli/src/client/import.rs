@@ -16,11 +16,11 @@ use tidemark_client::{
     Client, ClientOptions, Loader, Method, Request,
     api::{MadeBy, MissingResponse, Status, Tokens, Vector, Withheld},
 };
-use tidemark_core::{Index, PerIndex};
+use tidemark_core::{Commit, Index, PerIndex};
 use tidemark_import::{
     BadInput, Encode, Import, Input, Outcome, Parts, Survey, documents::Documents, file_being_decoded,
 };
-use tokio::task::block_in_place;
+use tokio::{runtime::Handle, sync::SetOnce, task::block_in_place};
 
 use super::output::{Format, count, note, table, unless_reader_has_gone};
 use crate::models::{self, ModelFolders};
@@ -102,8 +102,19 @@ pub async fn run(mut args: Args) -> Result<()> {
     rayon::ThreadPoolBuilder::new()
         .num_threads(args.vectors.threads.map_or(0, usize::from))
         .build_global()?;
-    let mut run = Run { started: Instant::now(), client: None, encode: None, report: Report::default() };
-    if args.input.files.iter().any(|file| file == "-") {
+    let is_stream = args.input.files.iter().any(|file| file == "-");
+    if is_stream {
+        ensure!(args.input.files.len() == 1, "standard input can't be imported together with files");
+        ensure!(
+            args.input.format.is_none_or(|it| it == tidemark_import::Format::Jsonl),
+            "standard input must be JSON Lines"
+        );
+    }
+    let mut run = Run { started: Instant::now(), target: None, encode: None, report: Report::default() };
+    if !args.dry_run {
+        run.target = Some(Target::reach(&args).await?);
+    }
+    if is_stream {
         run.stream(&args).await?;
     } else {
         let reading = progress_bar("{spinner} Reading PDF and Word files: {human_pos}", 0);
@@ -130,29 +141,59 @@ pub async fn run(mut args: Args) -> Result<()> {
     Ok(())
 }
 
+/// The cluster that is imported into.
+struct Target {
+    client: Client,
+    status: Status,
+    /// What was saved by these commits came before the input, and may be replaced. A later correction must stay.
+    began_after: PerIndex<Commit>,
+}
+
+impl Target {
+    /// No input may be read before this returns, or it could undo a correction that is made in between.
+    async fn reach(args: &Args) -> Result<Self> {
+        let client = Client::new(&args.client)?;
+        // A wrong address fails at once.
+        let mut status = client.status().await?;
+        // Only a leader knows an index's newest commit.
+        if status.indexes.values().any(|index| index.log.is_none()) {
+            status = Loader::new(client.clone(), args.patience).status().await?;
+        }
+        Ok(Self { client, began_after: status.indexes.map(|it| it.saved_commit), status })
+    }
+}
+
+/// Asks at once for the newest commits. It asks only once, and takes older ones or none rather than later ones.
+fn commits_now(runtime: &Handle, client: Client) -> Arc<SetOnce<PerIndex<Commit>>> {
+    let commits = Arc::new(SetOnce::new());
+    let answer = commits.clone();
+    runtime.spawn(async move {
+        let status = client.status().await;
+        let _ = answer.set(status.map(|status| status.indexes.map(|it| it.saved_commit)).unwrap_or_default());
+    });
+    commits
+}
+
 /// What the parts of a stream share.
 struct Run {
     started: Instant,
-    client: Option<Client>,
+    /// A dry run has none.
+    target: Option<Target>,
     encode: Option<Encode>,
     report: Report,
 }
 
 impl Run {
     async fn stream(&mut self, args: &Args) -> Result<()> {
-        ensure!(args.input.files.len() == 1, "standard input can't be imported together with files");
-        ensure!(
-            args.input.format.is_none_or(|it| it == tidemark_import::Format::Jsonl),
-            "standard input must be JSON Lines"
-        );
-        if !args.dry_run {
-            // A wrong address must not wait for the first line.
-            self.client.insert(Client::new(&args.client)?).status().await?;
-        }
-        let (mut parts, mut is_empty) = (Parts::of(io::stdin()), true);
-        while let Some(part) =
+        let (runtime, client) = (Handle::current(), self.target.as_ref().map(|it| it.client.clone()));
+        let mark = move || client.clone().map(|client| commits_now(&runtime, client));
+        let (mut parts, mut is_empty) = (Parts::of(io::stdin(), mark), true);
+        while let Some((part, at_first_line)) =
             block_in_place(|| parts.next_part()).context("standard input can't be read or kept")?
         {
+            if let Some((target, commits)) = self.target.as_mut().zip(at_first_line) {
+                target.began_after = target.began_after.merge(*commits.wait().await);
+            }
             let saved = Some(part.lines_before).filter(|_| part.follows_filings && !args.dry_run);
             let input =
                 Input { files: vec!["standard input".into()], piped: Some(part), ..args.input.clone() };
@@ -169,24 +210,20 @@ impl Run {
     }
 
     async fn import(&mut self, args: &Args, input: Input) -> Result<()> {
-        if args.dry_run {
+        let Some(Target { client, status, began_after }) = &mut self.target else {
             return unless_reader_has_gone(print_filings(&input));
-        }
-        let client = self.client.take().map_or_else(|| Client::new(&args.client), Ok)?;
-        self.client = Some(client.clone());
-        // A stream that has begun outlasts a short outage.
-        let status = match self.report.filings {
-            0 => client.status().await?,
-            _ => Loader::new(client.clone(), args.patience).status().await?,
         };
+        if input.piped.is_some() {
+            *status = Loader::new(client.clone(), args.patience).status().await?;
+        }
         let declared =
             MadeBy { dense: args.vectors.dense_model.clone(), token: args.vectors.token_model.clone() };
         let checking = progress_bar("{spinner} Checking the input: {human_pos} filings", 0);
-        let survey = input.survey(Some((&status, &declared)), || checking.inc(1))?;
+        let survey = input.survey(Some((status, &declared)), || checking.inc(1))?;
         drop(checking);
 
         if self.encode.is_none() {
-            self.encode = args.vectors.encoder(&status, &survey).await?;
+            self.encode = args.vectors.encoder(status, &survey).await?;
         }
         let encode = self.encode.clone().filter(|_| survey.encodable > 0);
         let fed = |index| {
@@ -203,11 +240,12 @@ impl Run {
         let import = Import {
             client: client.clone(),
             status: status.clone(),
+            began_after: *began_after,
             input,
             survey: survey.clone(),
             encode,
             // The survey has checked what the user declared against these.
-            made_by: (status.models)
+            made_by: (status.models.clone())
                 .map(|it| MadeBy { dense: Some(it.dense.fingerprint), token: Some(it.token.fingerprint) }),
             bookmarks: models::cache("imports"),
             history: models::cache("import-history"),
@@ -215,11 +253,15 @@ impl Run {
             progress,
         };
         let outcome = import.run().await?;
+        // The next part must beat this one, even if no commit came between their first lines.
+        for index in Index::ALL.into_iter().filter(|&index| outcome.written[index] > 0) {
+            began_after[index] = began_after[index].next();
+        }
 
         let (seconds, warnings) = (self.started.elapsed().as_secs_f64(), survey.warnings.clone());
         let mut report = Report { filings: survey.filings, outcome, seconds, warnings, ..Report::default() };
         report.warn_of_losses(&survey);
-        report.warn_of_gaps(&client, &short, survey.encodable > 0 && !args.vectors.no_vectors).await;
+        report.warn_of_gaps(client, &short, survey.encodable > 0 && !args.vectors.no_vectors).await;
         report.add_earlier(mem::take(&mut self.report));
         self.report = report;
         Ok(())

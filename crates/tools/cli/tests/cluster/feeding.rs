@@ -1,7 +1,7 @@
 //! Importing PDF files and standard input.
 
 #[path = "../../../import/tests/formats/typeset.rs"]
-mod typeset;
+pub mod typeset;
 
 use std::{fs, process::Stdio};
 

@@ -49,24 +49,30 @@ impl Read for FromStart {
     }
 }
 
-pub struct Parts {
-    chunks: mpsc::Receiver<io::Result<Vec<u8>>>,
+pub struct Parts<Mark> {
+    chunks: mpsc::Receiver<io::Result<(Vec<u8>, Mark)>>,
     /// The start of the next line.
     unended: Vec<u8>,
     lines: u64,
     has_filings: bool,
+    last_mark: Option<Mark>,
 }
 
-impl Parts {
-    pub fn of(mut stream: impl Read + Send + 'static) -> Self {
+impl<Mark: Clone + Send + 'static> Parts<Mark> {
+    /// `mark` is called as bytes arrive, also while an earlier part is imported. Those that closely follow share its result.
+    pub fn of(mut stream: impl Read + Send + 'static, mark: impl Fn() -> Mark + Send + 'static) -> Self {
         let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
         std::thread::spawn(move || {
-            let mut buffer = vec![0; CHUNK_BYTES];
+            let (mut buffer, mut last) = (vec![0; CHUNK_BYTES], None::<(Instant, Mark)>);
+            let mut mark = || {
+                last.take_if(|(made, _)| made.elapsed() >= PAUSE);
+                last.get_or_insert_with(|| (Instant::now(), mark())).1.clone()
+            };
             loop {
                 let read = match stream.read(&mut buffer) {
                     Ok(0) => return,
                     Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                    read => read.map(|bytes| buffer[..bytes].to_vec()),
+                    read => read.map(|bytes| (buffer[..bytes].to_vec(), mark())),
                 };
                 let has_failed = read.is_err();
                 if sender.send(read).is_err() || has_failed {
@@ -74,13 +80,13 @@ impl Parts {
                 }
             }
         });
-        Self { chunks, unended: Vec::new(), lines: 0, has_filings: false }
+        Self { chunks, unended: Vec::new(), lines: 0, has_filings: false, last_mark: None }
     }
 
-    /// Waits for the next part that is not blank.
-    pub fn next_part(&mut self) -> io::Result<Option<Part>> {
+    /// Waits for the next part that is not blank. It comes with the mark of its first line.
+    pub fn next_part(&mut self) -> io::Result<Option<(Part, Mark)>> {
         let (mut file, mut bytes, lines_before) = (tempfile::tempfile()?, 0, self.lines);
-        let mut began = None::<Instant>;
+        let (mut began, mut first_mark) = (None::<Instant>, None);
         loop {
             let chunk = match began {
                 Some(_) => self.chunks.recv_timeout(PAUSE),
@@ -88,7 +94,9 @@ impl Parts {
             };
             let has_ended = matches!(chunk, Err(mpsc::RecvTimeoutError::Disconnected));
             let is_paused = chunk.is_err();
-            let chunk = chunk.unwrap_or(Ok(Vec::new()))?;
+            let (chunk, mark) = chunk.ok().transpose()?.unzip();
+            let chunk = chunk.unwrap_or_default();
+            self.last_mark = mark.or(self.last_mark.take());
             let last_end =
                 chunk.iter().rposition(|&byte| byte == b'\n').map(|at| self.unended.len() + at + 1);
             self.unended.extend(chunk);
@@ -105,6 +113,7 @@ impl Parts {
             self.lines += lines.iter().filter(|&&byte| byte == b'\n').count() as u64;
             if !lines.trim_ascii().is_empty() {
                 began.get_or_insert_with(Instant::now);
+                first_mark = first_mark.or_else(|| self.last_mark.clone());
             }
             self.unended.drain(..whole);
 
@@ -115,7 +124,8 @@ impl Parts {
                 && (is_paused || is_trickle || bytes >= MAX_PART_BYTES || (is_endless && last_end.is_none()))
             {
                 let follows_filings = std::mem::replace(&mut self.has_filings, true);
-                return Ok(Some(Part { file: Arc::new(file), bytes, lines_before, follows_filings }));
+                let part = Part { file: Arc::new(file), bytes, lines_before, follows_filings };
+                return Ok(Some((part, first_mark.expect("a line came in a chunk"))));
             } else if has_ended {
                 return Ok(None);
             }

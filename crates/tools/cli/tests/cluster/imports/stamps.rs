@@ -1,6 +1,11 @@
 //! No import undoes a correction that was made after it first began.
 
+use std::{process::Stdio, time::Duration};
+
+use tokio::{io::AsyncWriteExt, time::timeout};
+
 use super::*;
+use crate::feeding::typeset::{self, Page, pdf};
 
 fn correction(id: &str) -> Value {
     json!({"op": "put", "id": id, "revision": 1, "text": "corrected"})
@@ -14,9 +19,7 @@ async fn correcting_after(cluster: &Gateway, ending: &'static str, nth: usize, i
             (path.ends_with(ending) && answers.fetch_add(1, SeqCst) == nth, gateway.clone());
         async move {
             if is_due {
-                // What comes within one commit of the import's start counts as simultaneous.
-                gateway.write("keyword", json!([])).await;
-                gateway.correct("keyword", json!([correction(id)])).await;
+                correct_later(&gateway, id).await;
             }
         }
     })
@@ -34,13 +37,119 @@ async fn the_last_of_an_inputs_repeats_wins_but_not_over_a_correction() {
     assert_says(&said.unwrap_err(), &["1 filing lost", "\"7\""]);
 }
 
+/// A proxy whose first `leaderless` statuses name no leader. It runs `then` before it passes on each status that names all.
+async fn with_statuses<F: Future<Output = ()> + Send + 'static>(
+    cluster: &Gateway,
+    leaderless: usize,
+    then: impl Fn(usize) -> F + Send + Sync + 'static,
+) -> Gateway {
+    let (gateway, then) = (Arc::new(Gateway::new(cluster.url.clone())), Arc::new(then));
+    let (asked, rest) = (Arc::new(AtomicUsize::new(0)), gateway.clone());
+    let status = async move || {
+        let led = async || {
+            let status = gateway.get("/v1/status").await.ok()?;
+            status["indexes"].as_object()?.values().all(|it| !it["log"].is_null()).then_some(status)
+        };
+        let mut status = loop {
+            if let Some(status) = led().await {
+                break status;
+            }
+        };
+        match asked.fetch_add(1, SeqCst).checked_sub(leaderless) {
+            Some(number) => then(number).await,
+            None => status["indexes"]["keyword"]["log"] = Value::Null,
+        }
+        status.to_string()
+    };
+    let pass_on = async move |request: Request| {
+        let (head, body) = request.into_parts();
+        let body = to_bytes(body, usize::MAX).await.unwrap();
+        let request = tidemark_client::Request {
+            body,
+            ..tidemark_client::Request::new(head.method, head.uri.to_string())
+        };
+        rest.client.send(&request).await.map_err(|_| StatusCode::BAD_GATEWAY)
+    };
+    let app = axum::Router::new().route("/v1/status", axum::routing::get(status)).fallback(pass_on);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, app).await });
+    Gateway::new(url)
+}
+
+async fn correct_later(gateway: &Gateway, id: &str) {
+    // What comes within one commit of the import's start counts as simultaneous.
+    gateway.write("keyword", json!([])).await;
+    gateway.correct("keyword", json!([correction(id)])).await;
+}
+
+/// The file appears only with the first status that has the newest commits, so an import that reads it earlier fails.
 #[tokio::test]
 async fn a_correction_that_is_made_while_the_input_is_checked_stays() {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
-    desk.write("a.jsonl", [json!({"id": "a", "text": "draft"})]);
-    let said = desk.run(&correcting_after(&cluster, "/status", 1, "a").await, "import a.jsonl").await;
-    assert_eq!(text_of(&cluster, "a").await, "corrected");
-    assert_says(&said.unwrap_err(), &["1 filing lost", "\"a\""]);
+    let line = |id| json!({"id": id, "text": "draft"}).to_string().into_bytes();
+    for (name, id, content, leaderless) in [
+        ("a.jsonl", "a", line("a"), 0),
+        ("b.jsonl", "b", line("b"), 2),
+        ("c.pdf", "c.pdf", pdf([Page::from(typeset::line(72, 700, 12, "draft"))]), 0),
+    ] {
+        let (gateway, file) = (Arc::new(Gateway::new(cluster.url.clone())), desk.path().join(name));
+        let proxy = with_statuses(&cluster, leaderless, move |number| {
+            let gateway = gateway.clone();
+            fs::write(&file, &content).unwrap();
+            async move {
+                if number == 0 {
+                    correct_later(&gateway, id).await;
+                }
+            }
+        })
+        .await;
+        let replace = if name.ends_with(".pdf") { " --replace" } else { "" };
+        let said = desk.run(&proxy, &format!("import {name}{replace}")).await;
+        assert_eq!(text_of(&cluster, id).await, "corrected", "{name}");
+        assert_says(&said.unwrap_err(), &["1 filing lost", &format!("{id:?}")]);
+    }
+}
+
+#[tokio::test]
+async fn a_correction_that_is_made_while_a_piped_line_waits_stays() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let (sender, mut statuses) = tokio::sync::mpsc::unbounded_channel();
+    let proxy = with_statuses(&cluster, 0, move |_| {
+        let _ = sender.send(());
+        async {}
+    })
+    .await;
+    let mut import = desk.command(&proxy, "import -");
+    let mut import =
+        import.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut pipe = import.stdin.take().unwrap();
+    statuses.recv().await;
+    cluster.correct("keyword", json!([correction("early")])).await;
+    let lines = ["early", "a"].map(|id| format!("{}\n", json!({"id": id, "text": "draft"})));
+    pipe.write_all(lines.concat().as_bytes()).await.unwrap();
+    // Blank lines that come as fast as a file keep the part open.
+    let keep_open = async {
+        loop {
+            pipe.write_all(format!("{}\n", " ".repeat(64 << 10)).as_bytes()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let correct = async {
+        timeout(Duration::from_secs(30), statuses.recv()).await.expect("a line is dated as it arrives");
+        correct_later(&cluster, "a").await;
+    };
+    tokio::select! {
+        () = keep_open => {}
+        () = correct => {}
+    }
+    drop(pipe);
+    let said = String::from_utf8(import.wait_with_output().await.unwrap().stderr).unwrap();
+    assert_eq!(
+        [text_of(&cluster, "early").await, text_of(&cluster, "a").await],
+        ["draft", "corrected"],
+        "{said}"
+    );
 }
 
 #[tokio::test]
