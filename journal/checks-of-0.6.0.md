@@ -60,9 +60,10 @@ The outside check of an upgrade missed 52 searches beside the other steps of CI,
 ## Not done
 
 - 1,000 seeds of `stories` and of `rules` on one build; the tests on two cores; CI beside busy loops.
-- The reviewers' scripts on the present code, and the traces of `counts_slow_with_deletes` and `hold_leaks_memory`.
-- A tester for the speed work: word codes, the dense rule, the guard's trust, fair shares and routing.
-- A second reader for the replay of holds, the split's emptied child, and `segment/src/guard/trust.rs`. A cache that a search fills from a file without `verify_reads` would now hide damage.
+- The reviewers' scripts and new seeds on anything after e3c5fdd2. [There](outside-checks-of-the-speed-work.md), 100 `upgrades` seeds passed.
+- A second reader for the split's emptied child. A tester for the last fixes to walls, import's stamps, the audit log and endless merges.
+- Fair shares on quiet cores: beside dear searches, a light key was refused 17 times of 71 in one run.
+- Scouts against 0.5.0 on a large partition, and their latency.
 - On real processes: the 413 for a large batch of new words, which ended one shard in two runs before it, and the disk's smaller reserve at the full rate.
 - The cost of the fence and of import's tree, on a quiet machine.
 
@@ -70,6 +71,10 @@ The outside check of an upgrade missed 52 searches beside the other steps of CI,
 
 [Earlier ones](leads-of-0.5.0.md), and [those that have been followed](leads-of-0.6.0.md), have their own entries.
 
+- A quick run of `rules` seeds ended once with no output at a load of 500, and passed when run again to see why. The test now prints how the program ended.
+- `patch` stamps each batch as it is sent, so it can replace a field that was corrected while the command ran.
+- A plain search doubled in cost after 900,000 redactions.
+- At 40 partitions, shards' fetching took 1.5-2.3 times as long as 0.5.0's, on a crowded machine.
 - A child that is refilled from its parent after a second recovery inherits the lifts of its own old basis. That is from reading.
 - With a flood, the cluster answered fewer searches in all than before fair shares, in three of four pairs on a busy machine.
 - On tmpfs, the audit log's `fallocate` at each sync took 15% of a gateway.

@@ -94,7 +94,35 @@ At 1,900 searches/s, which is under half of the most.
 
 No checked answer broke a promise in any run. Among 284 answers against brute force, keyword lists were exact, dense recall@100 was 0.98, and the top ten overlapped the exact ones by 0.984.
 
+## After the changes
+
+*Late* adds the dense stage's opening, more work on writes, and the fixes for lenders and hung disks. It had a new seed, 404, and one more gateway's machine was replaced, so the columns differ by more than the code.
+
+| | The limit | Before | Late |
+| --- | --- | --- | --- |
+| CPU ms a search: keyword; dense; the rest | 1.1; 1.1; 0.3 | 4.5; 2.4; 1.5 | 4.4; 2.3; 1.5 |
+| CPU µs a write | 21 | 110-121 | 96 |
+| Searches/s, at most | 24,000 | 4,080 | 4,660 |
+| The highest rate with p99 under 200 ms, in steps of 40-60 s | | None, from 2,400 up | 4,200 |
+| Idle, at the most: the slower partition's shards; the other's | 0 | 4-5%; 22-23% | 1-2%; 8-14% |
+| At 4,200/s, typical and slowest 1%, ms: the wave | | 7, 36 | 5, 23 |
+| Barrier and statistics | | 14, 79 | 12, 50 |
+| Gathering | | 64, 198 | 29, 95 |
+| Loading, s | 60 | 430 | 190 |
+
+**What stands in the way is the two stages.** They are 6.7 ms of a shard's 7.5, and neither moved on these processors, although loops on Zen 3 showed gains of 13-30%. The cores are now full, so coordination has under a tenth left to give.
+The keyword sweep [waits for memory](keyword-coarse-cells.md), and connectors are untouched. 6,000 a second with the usual slack needs about 5.2 ms on the shards. A profile-guided build, which these runs lacked, has given 0.7.
+
+## The brief's rate
+
+Midway's cluster got six more shards, which filled from their peers in about two minutes, and three gateways on machines of their own. Its 136 cores ran 6,000 searches/s for 30 minutes. [The manual](../docs/performance.md#6000-searches-a-second) has the figures.
+
+The three reasons for which 0.5.0's run did not count are gone: no put was refused, the overlap was 0.986, and clocks 169 ms apart raised no false flag.
+A fourth took their place. In 23 of the 180 windows, a write's p99 until searchable was over a second, although the best replicas lagged by under 0.25 s. Single shards waited for their disks for up to 6% of their cores' time.
+We think that a replica whose disk hung [held up the searches that followed a write](lending-and-hung-disks.md). The fix came after this build.
+
 ## Wrong guesses
 
 - That the disks could write only 130 MB/s, since every shard wrote just that much. It was what the merges needed.
+- That a load had ended because our wait for it had. The first run of searches never began, and eleven machines stood idle for five minutes.
 - That one replica's passing lack of room had refused puts. The report showed no refusal until a second copy was away.
