@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     future::pending,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -32,6 +32,7 @@ pub(crate) const OPERATOR: &str = "operator:1";
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
+/// Its machines are switched off when it is dropped, so the nodes hold it only weakly.
 pub struct Cluster {
     pub bed: Testbed,
     pub shape: Shape,
@@ -42,6 +43,13 @@ pub struct Cluster {
     program: Mutex<Program>,
     /// The newest commits that a client has been told of.
     acknowledged: Mutex<Commits>,
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.machines.get_mut().keys().for_each(|address| self.bed.kill(address));
+        [OPERATOR, crate::recovery::ADOPTER].into_iter().for_each(|address| self.bed.kill(address));
+    }
 }
 
 struct Machine {
@@ -142,10 +150,12 @@ impl Cluster {
         self.restore_speed(address);
         let process = self.new_process(&env);
         (machine.process, machine.starts) = (Some(process.clone()), machine.starts + 1);
-        let (cluster, identity, start) = (self.clone(), machine.identity.clone(), machine.starts);
+        let (cluster, identity, start) = (Arc::downgrade(self), machine.identity.clone(), machine.starts);
         env.spawn(async move {
             let address = identity.address.clone();
-            if let Err(error) = cluster.run_node(process, identity, &address).await {
+            if let Err(error) = Self::run_node(&cluster, process, identity, &address).await
+                && let Some(cluster) = cluster.upgrade()
+            {
                 tracing::warn!(reason = %error, "a node exited");
                 cluster.machines.lock().get_mut(&address).expect("the machine exists").exit =
                     Some(error.to_string());
@@ -161,9 +171,11 @@ impl Cluster {
         self.bed.disk(&name).restore(&self.bed.disk(original).snapshot());
         let env = self.bed.env(&name).running(self.machines.lock()[original].program);
         let identity = self.machines.lock()[original].identity.clone();
-        let (cluster, process, listen) = (self.clone(), self.new_process(&env), name.clone());
+        let (cluster, process, listen) = (Arc::downgrade(self), self.new_process(&env), name.clone());
         env.spawn(async move {
-            if let Err(error) = cluster.run_node(process, identity, &listen).await {
+            if let Err(error) = Self::run_node(&cluster, process, identity, &listen).await
+                && let Some(cluster) = cluster.upgrade()
+            {
                 tracing::warn!(reason = %error, "a clone exited");
                 cluster.bed.kill(&listen);
             }
@@ -189,25 +201,26 @@ impl Cluster {
 
     /// What `tidemark node` does, less the HTTP server.
     async fn run_node(
-        &self,
+        cluster: &Weak<Self>,
         Process { env, rpc, gateway, log, membership: joined, .. }: Process,
         identity: Identity,
         listen: &Address,
     ) -> Result<()> {
         let (router, role) = (Router::new(), identity.role);
-        let seeds = self.seeds.lock().clone();
+        let cluster = || cluster.upgrade().ok_or_else(|| anyhow!("the cluster is gone"));
+        let seeds = cluster()?.seeds.lock().clone();
         let membership = MapClient::join(env.clone(), rpc.clone(), seeds, identity).await?;
         let _ = joined.set(membership.clone());
         membership.routes(&router);
         rpc.listen(listen, router.clone()).await?;
         match role {
             Role::Log => {
-                let retention = self.shape.raft_retention;
+                let retention = cluster()?.shape.raft_retention;
                 let _ =
                     log.set(LogNode::with_retention(env, rpc, &router, membership.clone(), retention).await?);
             }
             Role::Shard => {
-                let config = self.machines.lock()[&membership.identity().address].config.clone();
+                let config = cluster()?.machines.lock()[&membership.identity().address].config.clone();
                 match tidemark_shard::run(env, rpc, router, membership.clone(), config).await? {}
             }
             Role::Gateway => drop(gateway.set(Gateway::start(env, rpc, membership.clone()))),

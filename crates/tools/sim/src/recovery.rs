@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::Cluster;
 
 const COMMAND_TIME: Duration = Duration::from_secs(20);
-const ADOPTER: &str = "adopter:1";
+pub(crate) const ADOPTER: &str = "adopter:1";
 const ADOPTION_PAUSE: Duration = Duration::from_millis(500);
 
 impl Cluster {

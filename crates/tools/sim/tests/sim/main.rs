@@ -10,6 +10,7 @@ mod corrections;
 mod crowds;
 mod cut_links;
 mod drains;
+mod dropped_clusters;
 mod erased_filters;
 mod erasure;
 mod failover;
