@@ -68,9 +68,11 @@ four searches gave back a walled revision's whole vector.
 | Also test the newest text | It differs between replicas, so pages would not repeat |
 | Refuse an `at` whose commits are far apart | An honest view from just after an outage could not be repeated |
 | Always require one revision | Every edit would make its filing vanish for a moment |
-| Require it if the view's commits are over 15 s apart | Chosen. It follows from the commits alone. The vectors of the revisions next to a move can still show, as can a correction of the same revision, unless the move deletes the old one |
+| Require it if the view's commits are over 15 s apart | Chosen. It follows from the commits alone. The vectors from around a move can still show, unless the move deletes the old revision |
 
-A second model confirmed the case of a correction, at any distance. Closing it needs the time at which a row was born, and a shard forgets the times of expired commits.
+A second model confirmed the case of a correction, at any distance. A shard forgets when a row was born, so in such a view the older row must now still stand at the view's seals.
+Those are the same on every replica. Testing the wall at the seals too would miss a filing that leaves the wall, and a cursor's seals may have no rows left.
+The price is that a walled caller who repeats a view from an outage loses the filings that have changed since.
 
 ## The record of reads
 

@@ -18,7 +18,7 @@ use crate::{
     segment::{Location, Segment},
     store::with_index,
     table::{Document, Ordinal, Version},
-    view::{Halt, Pinned, Reader, are_far_apart, check},
+    view::{Halt, Pinned, Reader, are_far_apart, check, is_older_replaced},
 };
 
 /// A read ends with the document that takes its content past this. The caller asks again for the rest.
@@ -296,8 +296,13 @@ impl Scoped<'_> {
                 let describe = |version: &Version| (version.born(), version.revision());
                 let held = self.documents.table.lock(ordinal).unsealed(&view).map(|it| it.map(describe));
                 let (born, revision) = held.keyword.unzip();
+                let is_replaced = || {
+                    let document = self.documents.table.lock(ordinal);
+                    is_older_replaced(&document, &view, keyword.stamp, (F::INDEX, pinned.stamp))
+                };
                 screen.hides(&keyword.snapshot.segments, ordinal, born)
-                    || are_far_apart(keyword.stamp, pinned.stamp) && held[F::INDEX].map(|it| it.1) != revision
+                    || are_far_apart(keyword.stamp, pinned.stamp)
+                        && (held[F::INDEX].map(|it| it.1) != revision || is_replaced())
             })
         };
         let mut bytes = 0;

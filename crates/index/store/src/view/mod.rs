@@ -25,7 +25,7 @@ use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
 use tidemark_requests::ReadError;
 use tidemark_segment::Stopped;
 use tidemark_vector::{DenseSegment, TokenSegment};
-pub use walls::{Screen, Screens, are_far_apart};
+pub use walls::{Screen, Screens, are_far_apart, is_older_replaced};
 
 use crate::{
     Scoped, Store,

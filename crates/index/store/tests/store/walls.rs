@@ -5,7 +5,7 @@ use tidemark_requests::{Count, Fetch, Read, Scope, Selection, Wall};
 use tidemark_store::Store;
 
 use crate::{
-    history::{Filing, Op, key, of_court},
+    history::{Filing, History, Op, key, of_court},
     queries::{Search, keys},
     scenarios::loaded,
 };
@@ -44,6 +44,12 @@ fn shown(store: &Store, at: Commits, seals: Commits) -> [bool; 5] {
     ]
 }
 
+fn idle(history: &mut History) -> Commits {
+    history.now = history.now.plus_millis(20_000);
+    history.commit_to_all([]);
+    history.newest()
+}
+
 #[test]
 fn a_text_vouches_for_no_other_revisions_vectors_from_long_before_or_after() {
     let (mut history, _disk, store) = loaded(20);
@@ -55,7 +61,7 @@ fn a_text_vouches_for_no_other_revisions_vectors_from_long_before_or_after() {
     };
     let (open, edited) = (put(0, 2, 1), put(1000, 3, 1));
     let (walled, open_again) = (put(20_000, 4, WALLED_COURT), put(20_000, 5, 1));
-    let idle = put(20_000, 5, 1);
+    let idle = idle(&mut history);
     history.feed(&store);
     let shown = |text: Commits, vectors| shown(&store, Commits { keyword: text.keyword, ..vectors }, idle);
     for (text, vectors) in [(open, open), (open, edited), (edited, open), (idle, open_again)] {
@@ -63,5 +69,25 @@ fn a_text_vouches_for_no_other_revisions_vectors_from_long_before_or_after() {
     }
     for (text, vectors) in [(walled, walled), (edited, walled), (open_again, walled)] {
         assert_eq!(shown(text, vectors), [false; 5], "{text} {vectors}");
+    }
+}
+
+#[test]
+fn a_move_within_one_revision_shows_no_vectors_from_behind_the_wall() {
+    for courts in [[1, WALLED_COURT], [WALLED_COURT, 1]] {
+        let (mut history, _disk, store) = loaded(20);
+        let [before, after] = courts.map(|court| {
+            history.now = history.now.plus_millis(20_000);
+            let filing = Filing { court, text: "lien".into(), ..Filing::from_seed(court.into()) };
+            history.commit_to_all([Op::Put(0, 2, filing)]);
+            history.newest()
+        });
+        let newest = idle(&mut history);
+        history.feed(&store);
+        let (open, walled) = if courts[0] == WALLED_COURT { (after, before) } else { (before, after) };
+        assert_eq!(shown(&store, open, newest), [true; 5], "{courts:?}");
+        for at in [Commits { keyword: open.keyword, ..walled }, Commits { token: walled.token, ..open }] {
+            assert_eq!(shown(&store, at, newest), [false; 5], "{courts:?} {at}");
+        }
     }
 }
