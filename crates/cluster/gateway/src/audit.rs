@@ -106,6 +106,15 @@ impl Audit {
         self.outcome = on_one_line(&outcome);
     }
 
+    /// As [`Self::end`], but waits for an outcome that takes the events back, so that the log has it before the caller does.
+    pub(crate) async fn end_save(self, outcome: String) {
+        let takes_back = !self.events.is_empty() && outcome.starts_with(NOT_SAVED);
+        self.end(outcome);
+        if takes_back {
+            keeper::await_logged().await;
+        }
+    }
+
     pub async fn around<T>(
         self,
         call: impl Future<Output = Result<T, ApiError>>,
@@ -124,11 +133,12 @@ impl Audit {
     ) -> Result<(), ApiError> {
         let audit = self.recorded().await?;
         let result = save.await;
-        audit.end(match result.clone() {
+        let outcome = match result.clone() {
             Ok(()) => "done".into(),
             Err(Unsaved::Other(error)) => error.code.to_string(),
             Err(refusal) => format!("{NOT_SAVED}, as it was refused with {}", ApiError::from(refusal).code),
-        });
+        };
+        audit.end_save(outcome).await;
         Ok(result?)
     }
 }

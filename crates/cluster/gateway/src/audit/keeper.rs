@@ -45,6 +45,13 @@ pub(super) fn last_kept() -> Option<EventNumber> {
     KEEPER.get().map(|_| EventNumber { number: LAST_KEPT.load(Relaxed), ..*LAST_EVENT.lock() })
 }
 
+/// Waits until the lines logged so far are safe, or for [`KEEPING_TIME`] at most.
+pub(super) async fn await_logged() {
+    if let Some(keeper) = KEEPER.get() {
+        _ = timeout(KEEPING_TIME, keeper.keep(&mut || {})).await;
+    }
+}
+
 /// `run` must be random.
 pub fn keep_with(keeper: impl Keeper + 'static, run: u64) {
     LAST_EVENT.lock().run = run;

@@ -153,13 +153,14 @@ impl Ingest {
             Ok(stamp) => self.learn_steps(index).await.map(|()| stamp).map_err(Unsaved::from),
             unsaved => unsaved,
         };
-        audit.end(match &outcome {
+        let described = match &outcome {
             Ok(stamp) => format!("commit {}", self.views.numbering().outer(index, stamp.commit)),
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
             Err(Unsaved::TurnedAway(_)) => "not saved, as a put may have had a rival".into(),
             Err(Unsaved::Refused(error)) => format!("not saved, as it was refused with {}", error.code),
             Err(Unsaved::Other(error)) => error.code.to_string(),
-        });
+        };
+        audit.end_save(described).await;
         outcome
     }
 

@@ -134,6 +134,10 @@ impl LogClient {
             Some((commit, _)) => commit,
             None => self.status(index, deadline).await.map_err(LogError::NotSaved)?.saved.commit,
         };
+        // Once it is sent, a second copy to a slow leader would leave in doubt an order that never could have landed.
+        if last.is_some_and(|last| last.commit <= commit) {
+            return Err(LogError::NotSaved(Refusal::DeadlinePassed));
+        }
         let expires = Commit(commit.0 + ORDER_LIFETIME_COMMITS);
         Ok(last.map_or(expires, |last| last.commit.min(expires)))
     }
