@@ -57,6 +57,9 @@ The replay of 0.5.0's holds had demanded that release's approximate lists, which
 `stored_veils` raced the sweep that follows an upgrade. It failed once in CI, and then 60 times of 60 with ten copies side by side. It now waits for that sweep, and for its own corrections to be applied before it lists filings.
 The outside check of an upgrade missed 52 searches beside the other steps of CI, at a load near 200, from before its first restart on. It keeps its limits and now runs alone, so it would still fail on a busy machine.
 
+The new test of an overload of dear searches first allowed 2% of slow misses, was eased to 12.5% by its author, and still failed 5 runs of 14, since scenario tests are not fully seeded.
+Its bound on throughput stays a test. Its bound on slow misses is back at 2%, as an expected failure, so nothing guards today's 9-13%.
+
 ## Not done
 
 - 1,000 seeds of `stories` and of `rules` on one build; the tests on two cores; CI beside busy loops.
