@@ -110,8 +110,12 @@ No checked answer broke a promise in any run. Among 284 answers against brute fo
 | Gathering | | 64, 198 | 29, 95 |
 | Loading, s | 60 | 430 | 190 |
 
-**What stands in the way is the two stages.** They are 6.7 ms of a shard's 7.5, and neither moved on these processors, although loops on Zen 3 showed gains of 13-30%. The cores are now full, so coordination has under a tenth left to give.
+**What stands in the way is the two stages.** They are 6.7 ms of a shard's 7.5, and neither moved on these processors, although loops on Zen 3 showed gains of 13-30%. At the highest rate the cores are now full, so coordination has under a tenth left to give.
 The keyword sweep [waits for memory](keyword-coarse-cells.md), and connectors are untouched. 6,000 a second with the usual slack needs about 5.2 ms on the shards. A profile-guided build, which these runs lacked, has given 0.7.
+
+**Short steps flattered it again.** [Thirty minutes at 3,800 a second](../docs/performance.md#the-full-workload-on-64-cores) missed 1.5%, and every shed search that named a partition named the slower one. In the steady state a search cost 8.9 ms and a write 114 µs, and keyword merges 21 µs of that.
+Writes took over a second in 48 windows. In the first minute the host took 62% of one log node's cores and about 30% of the others', and ordering a batch took 250 ms in place of 55. We did not trace the later windows.
+A run that counts needs log nodes that the host leaves alone, and a lower rate: try 3,200. Nothing moves a leader off a slow machine, as far as these runs show.
 
 ## The brief's rate
 
