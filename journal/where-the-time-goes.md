@@ -130,3 +130,11 @@ We think that a replica whose disk hung [held up the searches that followed a wr
 - That the disks could write only 130 MB/s, since every shard wrote just that much. It was what the merges needed.
 - That a load had ended because our wait for it had. The first run of searches never began, and eleven machines stood idle for five minutes.
 - That one replica's passing lack of room had refused puts. The report showed no refusal until a second copy was away.
+
+## The last runs of 0.6.0
+
+These questions need many machines again, and are written down before any is borrowed.
+
+1. Which rate counts for 30 minutes on 64 cores, with a guided build and the fixes for slow machines? That takes the 64 cores and two machines for the load.
+2. Does 6,000 count on twelve shards, now that a write need not wait for a slow replica? Six copies was the cluster that missed only by that.
+3. Do 400 million documents hold 6,000 searches a second through four faults? One copy takes 40 shards. What it answers will show whether two copies are enough, or three are needed.
