@@ -57,3 +57,17 @@ Any word with a dot or an apostrophe could stand for any name that had its lette
 | A brief with 100 citations, at worst | 0.43 s | 0.89 s, in a debug build |
 
 Only the Supreme Court's opinions were measured, and no lawyer's brief. The quotations are those that a citation follows at once. How good the hits of `like` are was not measured.
+
+## Times
+
+These are medians in milliseconds, from [`benchmarks/research_times.py`](../benchmarks/research_times.py). They are of a debug build with two partitions, on 32 Zen 3 cores that were overloaded with other work.
+
+| | HTTP | Python | Command | MCP |
+| --- | --- | --- | --- | --- |
+| One citation | 38 | 38 | 207 | 94 |
+| 103 citations of 102 cases, each with a quotation | 394 | 405 | 762 | 619 |
+| 950,000 characters, with 1,592 citations of 308 cases | 2,594 | 1,928 | 2,196 | 2,041 |
+| [`cites`](../docs/related.md), counted and sorted, with 15 citing | 64 | 69 | 491 | 120 |
+| The same with 270 | 186 | 112 | 495 | 96 |
+| `like` an opinion of 61,000 characters | 51 | 50 | 204 | 62 |
+| The same of 213,000 | 53 | 70 | 175 | 77 |

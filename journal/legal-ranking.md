@@ -207,3 +207,35 @@ publisher paged its volume otherwise, and it has another case. Nothing in a cita
 worlds. The query `410 U.S. 113` must find the filing in one and not in the other. Only a fact that links the forms can decide it, and the `citation` field is where a corpus states that fact.
 
 A text that has both forms side by side is no such fact. `410 U.S. 113, 93 S. Ct. 705` has the same shape as a string of two different cases without their names, or a case and its later history.
+
+## The figures of 0.4.0
+
+These are mean reciprocal ranks on 64,068 Supreme Court opinions from CourtListener, with no vectors. Each question is something that a judge wrote, and its answer is the case that the
+judge cited. There are 500 of each kind, so the figures for prose are good to about ±0.035.
+
+| Question | Stages | Legal |
+| --- | --- | --- |
+| A citation | 0.65 | 1.00 |
+| A parallel citation | 0.02 | 1.00 |
+| A name with its citation | 0.69 | 1.00 |
+| A name | 0.58 | 0.96 |
+| One party's name | 0.33 | 0.53 |
+| A quotation | 0.67 | 0.85 |
+| The sentence before a citation | 0.23 | 0.25 |
+| The same, of a case that nobody had cited yet | 0.28 | 0.35 |
+| A topic in a few words | 0.32 | 0.34 |
+
+| nDCG@10 with the default model | BM25 alone | Stages | Legal |
+| --- | --- | --- | --- |
+| SciFact | 0.665 | 0.717 | 0.723 |
+| 786 citing sentences, in 1,000 opinions | 0.505 | 0.433 | 0.538 |
+
+The ranking makes one to five more rounds of calls, and a search that does not ask for it makes none of them. This is the CPU time that it adds to a
+keyword search of those opinions, in two partitions on a busy AMD Zen 5.
+
+| Question | 100 hits | 10 hits |
+| --- | --- | --- |
+| A sentence, a quotation or a topic | 13-25% | 21-26% |
+| A name | 32-39% | 42-57% |
+| A citation, in any of the three forms | 48-117% | 73-124% |
+| All nine kinds | 37% | 53% |

@@ -237,5 +237,44 @@ fails unless a node is killed while it fills. The three scenarios that changed t
 The whole check then ran once on 9d834dad, with `--seed 301865`, and passed its 23.7 million checks. A lost zone paused service for 1.9 s at most. One log node was ended by a SIGHUP that the check had not sent, and was started again.
 It was paused just when the shell that had started the check exited, which is the likely cause.
 
-0cbfa6c6 made an analyst's read wait alike for veiled and unknown ids, and the script then got 503 for both. The whole check ran once more, on that build, and passed. [The promises page](../docs/promises.md#measured-under-faults) has that run.
+0cbfa6c6 made an analyst's read wait alike for veiled and unknown ids, and the script then got 503 for both. The whole check ran once more, on that build, and passed. [The last section](#the-whole-run-on-0cbfa6c6) has that run.
 The bug scripts ran beside it, which probably explains its longer pauses.
+
+## The whole run on 0cbfa6c6
+
+This run, of the release build of 0cbfa6c6, **broke no promise in 22.3 million checks**. The judge caught all 97 lies that were then planted in its records.
+
+```sh
+python3 tests/outside/whole.py target/release/tidemark /dev/shm/whole --faketime libfaketimeMT.so.1 --seed 770974
+```
+
+Nine clusters, each in three zones, ran side by side for 7.5 minutes on one 32-core AMD Zen 5 machine, beside other tests and with their files in memory. Each took 45 to 215 changes a second.
+
+| Scenario | Documents at first | Faults | Acknowledged batches | Searches and pages answered |
+| --- | --- | --- | --- | --- |
+| Kills, pauses, cuts and slow links | 70,000 | 22 | 5,431 | 9,740 |
+| Old, empty, damaged and swapped disks | 4,000 | 19 | 5,979 | 8,031 |
+| Five voters, with wrong clocks too | 4,000 | 37 | 7,008 | 10,351 |
+| Lost zones, with three voters | 4,000 | 8 | 13,789 | 12,371 |
+| Lost zones, with five | 4,000 | 8 | 9,329 | 9,355 |
+| A split, with kills, pauses and an emptied disk | 70,000 | 21 | 5,269 | 8,355 |
+| Three splits: one cancelled, one that loses a zone, one with kills | 4,000 | 20 | 13,128 | 11,468 |
+| Two short runs, for the planted lies | 2,000 | 22 | 5,489 | 5,214 |
+
+| Promise | What held |
+| --- | --- |
+| 1-9 | Every answer fitted the model. After all nodes were killed at the end, every gateway returned every acknowledged write. Dense recall@100 averaged 0.985 or more in each scenario |
+| 10 | Five erasures finished, and the searches of the nodes' files after them found no id, word or field that had been sealed |
+| 11 | A zone was lost 18 times, 12 of them with its disks emptied, rolled back or gone. Nothing was lost, and the other zones' gateways paused for 4.0 s at most |
+| 12 | Four splits ended. Across them, 144 repeated searches were identical, and 238 paged lists and 430 receipts were the same, less the sealed |
+| [Saved searches](../docs/saved-searches.md) | 5,509 searches with `since` missed nothing, and listed nothing old |
+| [Stamps](../docs/api.md#corrections-and-stamps) | The highest stamp always won, and no late copy undid a correction |
+
+The run did not check:
+
+- speed, the full rate of writes, real text, real machines, lost packets, or power cuts that drop unsynced writes;
+- full or slow disks, drains, forced recoveries, backups, restores, upgrades, imported seals, or rules that only withhold;
+- wrong clocks together with a lost zone, a split or an erasure;
+- the legal ranking, plurals, passages, `collapse`, searchable fields, models, waivers, tokens, the clients or the console;
+- automatic erasures, or vectors and compressed texts in files;
+- what a refusal, or the time that an answer takes, reveals.

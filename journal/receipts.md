@@ -61,3 +61,15 @@ A hit whose cited revision had expired before a rule was made, in a filing that 
 stands. That looked like a breach of "lifting unseals nothing". But nothing ever sealed that revision: no index could know that it matched.
 A receipt must show its hits less those that are sealed or match a rule, so withholding it after the lift would be the fault. Remembering lifted
 rules would also withhold, for ever, filings that matched one only after it was lifted. What a rule did seal stays withheld, and a test holds both.
+
+## Sizes under 0.2.0
+
+These are for three plain-word searches of real opinions with blank vectors. A
+query's own vectors add to them.
+
+| Page | Receipt |
+| --- | --- |
+| 10 hits | 1.1-1.4 kB |
+| 10 hits with snippets | 3.1-3.8 kB |
+| 100 hits with snippets | 22-25 kB |
+| 1,000 hits with snippets | 179-217 kB |

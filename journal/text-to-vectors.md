@@ -55,3 +55,34 @@ asks the cluster what is missing, and says so with the two remedies. An empty se
 Encoding takes so long that a bad line near the end must not be found there. The first pass checks everything, and its
 hash names the bookmark, so a bookmark can't be applied to an edited file. It costs a second parse: 723 MB takes 6 s of
 CPU in all, in an import of 10 s.
+
+## The figures of 0.1.0
+
+On a shared AMD EPYC with AVX-512. The first two rows are medians on one core, from
+`cargo run --release -p tidemark-encoder --example encoding_speed CACHE default [TOKEN_MODEL]`.
+
+| | `default` | `default,colbert-ir/colbertv2.0` |
+| --- | --- | --- |
+| A question of 11 words | 4-5 ms | 64 ms |
+| Filings | 22 KB/s | 2.7 KB/s |
+| Importing 2,000 opinions (30 MB) with `--threads 8` | 259 s, 27 core-minutes, 423 MB | About 3 core-hours (projected) |
+| A three-stage search of them, one at a time over HTTP | Median 20 ms; 3 ms with `keyword_only` | |
+
+Filings are searchable as they arrive, the first within seconds. At 6,000 searches/s, encoding with the default
+would take about 30 more gateway cores.
+
+nDCG@10 on the 300 test claims of SciFact (Wadden and others, 2020), with the default model and 100 candidates:
+
+| BM25 alone | Three stages | The same pipeline in exact floats, in Python |
+| --- | --- | --- |
+| 0.6634 | 0.7172 | 0.7172 |
+
+```sh
+python benchmarks/scifact.py target/release/tidemark SCIFACT_FOLDER    # about 3 minutes on 8 cores
+```
+
+SciFact is biomedical, and was also used to choose the token vectors' form. [ranking.md](../docs/ranking.md#quality-and-cost) has figures for law.
+A longer filing has more token vectors to match, which favours it a little.
+
+The encoder's tests compare it with sentence-transformers and colbert-ai, to within 2e-5 a value. They use tiny random
+models, and also the two real ones if `TIDEMARK_TEST_MODELS` names a folder to download them to.
