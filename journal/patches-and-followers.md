@@ -18,6 +18,23 @@ The gateway reads the row at the newest commit, changes its fields without unpac
 
 So a correction with a lower stamp that lands after a patch loses to it. Its writer is told, as after any other correction.
 
+### A command has one stamp
+
+At first each batch took its own stamp, and a new one after a 409. So a long command replaced a field that had been corrected while it ran, and said nothing.
+
+| Option, on paper | Verdict |
+| --- | --- |
+| One stamp, and never a new one | Two clients that patch different fields of one filing would fail each other |
+| After a 409, the client compares the fields at its first stamp with those now | A correction can land between that look and the write. A key that may only write can't look |
+| The gateway compares them, given `first_stamp` | Chosen. The leader's check covers the gap, and a batch that meets no other writer pays nothing |
+
+Values are compared, so a field that was changed and set back counts as untouched. Once the first stamp's commit has expired, every filing that was written since is left out and named.
+
+The other callers were read for the same fault. Python's writer had it: a call that waited for its turn took the latest commit that its client knew. It now takes the first after its ops were given.
+Import, `encode`, a restore and single batches already took their stamps first. A Python writer still takes its own only once it has read its iterator, since an async call reads that before it may wait.
+
+### Its cost
+
 `benchmarks/feeding_times.py`, with a debug build on 32 overloaded cores, gave these medians of three, in seconds:
 
 | Opinions | HTTP | Python | Command | Reads and puts |
@@ -37,6 +54,20 @@ until the last is applied, which the command hides by sending four at once. A pa
 
 It takes its stamp before it reads the texts, so a paused follower can't replace the vector of a later text. It spares a patched filing by comparing the text with that at the last round's commit.
 In the same runs, a sentence was searchable 0.41 s after its put, and 40 opinions (0.56 MB) after 18 s, with the default model on 8 threads.
+
+### Without a bookmark
+
+It first trusted a vector of its text's revision, and so kept a stale one after a correction. Nothing that is stored says which text a vector was made of.
+
+| Option, on paper | Verdict |
+| --- | --- |
+| A hash of the text beside each vector | The cheapest to run. It changes two formats, the log's puts and backups, and every fleet would have to send it |
+| Compare the times of the text and the vector | A draft's vector can land after the correction. A restore keeps no such times |
+| Keep the bookmark in the cluster | A restore gives every row a new commit, so it would mean nothing there |
+| Make every vector again | Chosen. Filings that lack vectors go first, and new ones go between each 32 of the rest |
+
+That costs as much as the first encoding did, and the watermark waits for it. So after an import with models, `--trust-vectors` makes a bookmark for nothing.
+A forced recovery could fall back on an older bookmark. That was not built.
 
 ## Standard input
 

@@ -303,3 +303,23 @@ def test_a_kept_put_that_lost_is_not_reported_if_the_next_call_writes_it_again(u
         fail_in_an_outage(proxy, writer, ops)
         writer.write(ops)
     assert held_text(url, "again") == "corrected"
+
+
+def test_a_call_that_waits_for_its_turn_undoes_no_correction_of_that_time(url: str, proxy: Proxy) -> None:
+    async def write_in_turn() -> None:
+        async with AsyncClient(proxy.url) as client, AsyncClient(url) as other:
+            writer = client.writer("keyword")
+            first = asyncio.create_task(writer.write([Put("ahead", 1, text="x")]))
+            await asyncio.to_thread(proxy.has_kept.wait)
+            waiting = asyncio.create_task(writer.write([Put("waiting", 1, text="draft")]))
+            # It stands for an early batch of a long call.
+            await client.write("keyword", [])
+            await other.write("keyword", [Put("waiting", 1, text="corrected")])
+            proxy.hangs_up.set()
+            await first
+            with pytest.raises(NotSaved, match="waiting"):
+                await waiting
+
+    proxy.hangs_up.clear()
+    asyncio.run(write_in_turn())
+    assert held_text(url, "waiting") == "corrected"

@@ -1,13 +1,14 @@
 """`Client.patch`, against a real cluster."""
 
 import asyncio
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
 from test_late_puts import Proxy, proxy  # noqa: F401
 
-from tidemark import ApiError, AsyncClient, Client, Patch, Put
+from tidemark import ApiError, AsyncClient, Client, NotSaved, Patch, Put
 
 
 def fields(client: Client, id: str) -> Any:
@@ -54,3 +55,34 @@ def test_a_retry_does_not_undo_a_patch_that_followed_its_first_attempt(url: str,
         with pytest.raises(ApiError, match="needs_stamp"):
             call.result()
         assert fields(other, "retried") == {"status": "shut"}
+
+
+@pytest.mark.parametrize("when", ["reading", "sending"])
+def test_a_field_that_is_corrected_during_the_call_stays(url: str, proxy: Proxy, when: str) -> None:  # noqa: F811
+    ids = [f"{when}-{number}" for number in range(1003)]
+    corrected, other_field, untouched = ids[-3:]
+    proxy.hangs_up.clear()
+    with Client(url) as other, Client(proxy.url) as client, ThreadPoolExecutor(1) as threads:
+        other.write("keyword", [Put(id, 1, text="x", fields={"status": "open"}) for id in ids])
+
+        def correct() -> None:
+            other.patch([Patch(corrected, 1, set={"status": "stayed"}), Patch(other_field, 1, set={"a": 1})])
+
+        def patches() -> Iterator[Patch]:
+            yield from (Patch(id, 1, set={"status": "shut"}) for id in ids)
+            if when == "reading":
+                correct()
+
+        call = threads.submit(client.patch, patches())
+        proxy.has_kept.wait()
+        if when == "sending":
+            correct()
+        proxy.hangs_up.set()
+        error = call.exception()
+        assert [fields(other, id) for id in (corrected, other_field, untouched)] == [
+            {"status": "stayed"},
+            {"status": "shut", "a": 1},
+            {"status": "shut"},
+        ]
+        assert isinstance(error, NotSaved)
+        assert [patch.id for patch in error.ops] == [corrected]

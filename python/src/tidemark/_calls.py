@@ -16,7 +16,7 @@ from urllib.parse import quote, urlencode
 import httpx
 
 from ._connections import Outcome
-from ._errors import ApiError, TidemarkError, TooStale, Unreachable, Withheld
+from ._errors import ApiError, NotSaved, TidemarkError, TooStale, Unreachable, Withheld
 from ._landing import Landing
 from ._requests import Op, Patch, Put, Query, encode, encode_op, encode_patch, encode_write, several
 from ._results import Checked, Document, Held, Hold, Json, OpenedReceipt, Page, Saved, WithheldPut
@@ -48,6 +48,21 @@ LONGEST_PAUSE_SECONDS = 2.0
 def path_part(text: str) -> str:
     # A dot is escaped too, or an id of ".." would be taken for a step up the path.
     return quote(text, safe="").replace(".", "%2E")
+
+
+class Pauses:
+    """The growing pauses between the attempts at one batch."""
+
+    def __init__(self, patience: float) -> None:
+        self._give_up, self._next = time.monotonic() + patience, FIRST_PAUSE_SECONDS
+
+    def after(self, error: TidemarkError) -> float:
+        """The seconds to wait. It raises the error once the patience is over."""
+        if time.monotonic() >= self._give_up:
+            raise error
+        asked = error.retry_after if isinstance(error, ApiError) else None
+        pause, self._next = max(asked or 0.0, self._next), min(2 * self._next, LONGEST_PAUSE_SECONDS)
+        return pause * random.uniform(1.0, 1.5)
 
 
 class Calls:
@@ -257,49 +272,74 @@ class Calls:
         return saved
 
     def patch(self, patches: Iterable[Patch], *, patience: float = 300.0) -> Call[None]:
-        """Saves any number of patches, in order. After an error, the earlier batches stay saved."""
-        ops = [encode_patch(patch) for patch in patches]
-        given, start, size = time.monotonic(), 0, PATCHED_AT_ONCE
+        """Saves any number of patches, each filing's in order. After an error, earlier batches stay saved.
+
+        A filing whose patches would replace a field that is changed meanwhile is left as it is. The call
+        saves all others, and then raises `NotSaved`.
+        """
+        first_stamp = yield from self._stamp_for_patches(patience)
+        # One stamp can't order two batches, so a filing's patches share one.
+        by_id: dict[str, list[tuple[Patch, bytes]]] = {}
+        for patch in patches:
+            by_id.setdefault(patch.id, []).append((patch, encode_patch(patch)))
+        filings, start, size = list(by_id.values()), 0, PATCHED_AT_ONCE
         withheld: list[WithheldPut] = []
-        while batch := ops[start : start + size]:
+        lost: list[str] = []
+        while batch := filings[start : start + size]:
+            ops = [op for filing in batch for _, op in filing]
             try:
-                withheld += (yield from self._patch_batch(batch, given, patience)).withheld
-                start += len(batch)
+                saved = yield from self._patch_batch(ops, first_stamp, patience)
             except TidemarkError as error:
                 if not (isinstance(error, ApiError) and error.status == 413 and len(batch) > 1):
-                    error.add_note(f"the first {start} patches are saved, and ops[0] is the next")
+                    error.add_note(f"the first {start} filings are dealt with, and ops[0] is of the next")
                     raise
                 size = len(batch) // 2
+                continue
+            withheld += saved.withheld
+            lost += saved.lost
+            start += len(batch)
+        if lost:
+            raise NotSaved(
+                f"these patches have lost to a change that came after the call began: {lost[:10]}, "
+                f"{len(lost)} filings in all. All else is saved. Send them again if they are still wanted",
+                [patch for id in lost for patch, _ in by_id[id]],
+            ) from (Withheld(withheld) if withheld else None)
         if withheld:
             raise Withheld(withheld)
 
-    def _patch_batch(self, batch: list[bytes], given: float, patience: float) -> Call[Saved]:
-        """Takes a new stamp when another writer has come between, unless an attempt may have been saved."""
-        give_up, pause = time.monotonic() + patience, FIRST_PAUSE_SECONDS
-        stamp, is_in_doubt = None, False
+    def _stamp_for_patches(self, patience: float) -> Call[int]:
+        given, pauses = time.monotonic(), Pauses(patience)
         while True:
             try:
-                stamp = stamp or (yield from self.take_stamp("keyword", given))
-                return (yield from self.write_encoded("keyword", batch, stamp=stamp))
+                return (yield from self.take_stamp("keyword", given))
+            except TidemarkError as error:
+                if not error.transient:
+                    raise
+                yield pauses.after(error)
+
+    def _patch_batch(self, batch: list[bytes], first_stamp: int, patience: float) -> Call[Saved]:
+        """Takes a new stamp when another writer has come between, unless an attempt may have been saved."""
+        stamps, is_in_doubt, pauses = {"stamp": first_stamp}, False, Pauses(patience)
+        while True:
+            try:
+                return (yield from self.write_encoded("keyword", batch, **stamps))
             except TidemarkError as error:
                 is_overtaken = isinstance(error, ApiError) and error.code == "needs_stamp"
                 if is_overtaken and is_in_doubt:
                     error.add_note("an earlier attempt may have been saved before that change")
                     raise
-                if not (is_overtaken or error.transient) or time.monotonic() >= give_up:
+                if not (is_overtaken or error.transient):
                     raise
-                is_in_doubt |= stamp is not None and _may_have_acted(error)
-                asked = error.retry_after if isinstance(error, ApiError) else None
-                yield max(asked or 0.0, pause) * random.uniform(1.0, 1.5)
-                pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
-                if is_overtaken:
-                    stamp, given = None, time.monotonic()
+                is_in_doubt |= _may_have_acted(error)
+                yield pauses.after(error)
+            if is_overtaken:
+                stamps = {"stamp": (yield from self._stamp_for_patches(patience)), "first_stamp": first_stamp}
 
-    def take_stamp(self, index: Index, given: float) -> Call[int]:
-        """A stamp for puts that the caller gave at that time, by the monotonic clock."""
+    def take_stamp(self, index: Index, given: float, above: int = 0) -> Call[int]:
+        """The lowest stamp for puts that the caller gave at that time, by the monotonic clock."""
         stamps = self._stamps[index]
-        while (stamp := stamps.for_ops_given(given)) is None:
-            if not (pause := stamps.pause_before_empty_write(given)):
+        while (stamp := stamps.for_ops_given(given, above)) is None:
+            if not (pause := stamps.pause_before_empty_write(given, above)):
                 return (yield from self.write_encoded(index, [])).commit
             yield pause
         return stamp

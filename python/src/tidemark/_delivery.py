@@ -8,7 +8,6 @@ A stamp is never raised, not even by one, since the next commit may be that of a
 
 import logging
 import math
-import random
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
@@ -16,7 +15,7 @@ from datetime import datetime
 from itertools import groupby, islice, takewhile
 from typing import Any
 
-from ._calls import FIRST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS, Call, Calls
+from ._calls import Call, Calls, Pauses
 from ._errors import ApiError, NotSaved, TidemarkError, Withheld
 from ._line import Entry, Line, Place, Queued, is_sound_put
 from ._requests import Delete, Op, Put, encode_op
@@ -45,8 +44,8 @@ class Delivery:
         self.line = Line(self._known_commit)
         # What the call whose turn it is has yet to send, once all of it has stamps.
         self._queue: deque[Queued] | None = None
-        # The last stamp that was taken, and when by the monotonic clock. The next must be higher.
-        self._last_stamp, self._last_stamped = 0, -math.inf
+        # The last stamp that was taken. The next must be higher.
+        self._last_stamp = 0
         # The latest commit time, and when it was heard by the monotonic clock.
         self._heard: tuple[float, float] | None = None
 
@@ -88,16 +87,14 @@ class Delivery:
 
     def _persist(self, place: Place, complete_through: datetime | None) -> Call[bool]:
         """Saves the next batch, and says whether it was the last."""
-        give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
+        pauses = Pauses(self._patience)
         while True:
             try:
                 return (yield from self._send_next(place, complete_through))
             except TidemarkError as error:
-                if not error.transient or time.monotonic() >= give_up:
+                if not error.transient:
                     raise
-                asked = error.retry_after if isinstance(error, ApiError) else None
-                yield max(asked or 0.0, pause) * random.uniform(1.0, 1.5)
-                pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+                yield pauses.after(error)
 
     def _send_next(self, place: Place, complete_through: datetime | None) -> Call[bool]:
         batch: list[bytes] = []
@@ -152,9 +149,8 @@ class Delivery:
         for place in filter(is_open, self.line.due()):
             place.known = max(place.known, self._last_stamp)
         for places in self._stampless(is_open):
-            given = max(self._last_stamped, *(place.given for place in places))
-            self._last_stamp = yield from self._calls.take_stamp(self._index, given)
-            self._last_stamped = time.monotonic()
+            given = max(place.given for place in places)
+            self._last_stamp = yield from self._calls.take_stamp(self._index, given, self._last_stamp)
             _give(places, self._last_stamp)
 
     def _stampless(self, is_chosen: Callable[[Place], bool]) -> list[list[Place]]:

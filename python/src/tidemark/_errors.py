@@ -2,7 +2,6 @@
 
 from typing import Any
 
-from ._requests import Op
 from ._results import Stage, WithheldPut, stages_from
 from ._session import Index
 
@@ -19,11 +18,11 @@ class Unreachable(TidemarkError):
 
 
 class NotSaved(TidemarkError):
-    """A writer no longer has these `ops`, and they have not taken effect."""
+    """These `ops` have not taken effect, and no later call will send them. Those of `patch` are patches."""
 
     transient = False
 
-    def __init__(self, message: str, ops: list[Op]) -> None:
+    def __init__(self, message: str, ops: list[Any]) -> None:
         super().__init__(message, ops)
         self.ops = ops
 

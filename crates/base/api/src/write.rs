@@ -154,6 +154,11 @@ pub struct WriteRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub stamp: Option<Commit>,
+    /// The first `stamp` of patches that are sent again with a new one. A patch is then left out, and listed in `lost`, if it
+    /// would change a field that has been changed since that commit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub first_stamp: Option<Commit>,
     /// The batch is saved within this many commits after the one in `session`, or never.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub land_within: Option<u64>,

@@ -7,7 +7,7 @@ use tidemark_env::Lane;
 use tidemark_log::Submission;
 
 use super::{
-    edits::{Patch, take_patches},
+    edits::{Patches, take_patches},
     prepare::Target,
 };
 use crate::audit::DeleteList;
@@ -50,7 +50,7 @@ impl Batch {
             .for_each(|op| deletes.push(&op.id, op.revision));
         let stamp = if request.only_if_newer { Some(Commit::ZERO) } else { request.stamp };
         let places = (0..request.ops.len()).filter(|&place| request.ops[place].op == OpKind::Put).collect();
-        let patches = take_patches(&mut request.ops)?;
+        let patches = Patches { first_stamp: request.first_stamp, all: take_patches(&mut request.ops)? };
         Ok(Prepared { stamp, places, patches, landing, wait, deletes, submission: target.encode(request)? })
     }
 }
@@ -61,7 +61,7 @@ pub struct Prepared {
     /// The place of each put among the ops.
     pub places: Vec<usize>,
     /// Those that change what the index holds.
-    pub patches: Vec<Patch>,
+    pub patches: Patches,
     /// The commit that its writer has named as the stamp.
     pub stamp: Option<Commit>,
     pub landing: Landing,

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::{
     SUBMIT_TIMEOUT, Stamp, Unsaved,
-    edits::Patch,
+    edits::Patches,
     held::{Question, look_up},
     patch,
     precedence::Precedence,
@@ -39,7 +39,7 @@ pub struct ConditionalWrite<'a> {
     pub batch: Submission,
     /// The place of each put among the ops.
     pub places: &'a [usize],
-    pub patches: Vec<Patch>,
+    pub patches: Patches,
     pub stamp: Stamp,
     pub deletes: DeleteList,
     /// Its caller looks the filings up once they are searchable, so their seals need not be looked up now.
@@ -56,6 +56,8 @@ pub struct Saved {
     pub sealed: BTreeSet<DocKey>,
     pub unchecked: BTreeSet<DocKey>,
     pub withheld: Vec<Withheld>,
+    /// The ids whose patches were left out.
+    pub overtaken: Vec<String>,
 }
 
 impl ConditionalWrite<'_> {
@@ -63,7 +65,7 @@ impl ConditionalWrite<'_> {
         let Self { index, mut batch, places, patches, stamp, deletes, is_looked_up_later } = self;
         // A text that the batch itself replaces is never stored, but its vectors may be.
         let texts = if index == Index::Keyword { batch.puts.clone() } else { Vec::new() };
-        let (has_texts, patches) = (!texts.is_empty() || !patches.is_empty(), Arc::new(patches));
+        let (has_texts, patches) = (!texts.is_empty() || !patches.all.is_empty(), Arc::new(patches));
         let contenders = apply_stamp(&mut batch.puts, stamp.value).into_iter();
         let mut precedence =
             Precedence::new(index, stamp, contenders.map(|(put, at)| (put, places[at])).collect());
@@ -114,8 +116,9 @@ impl ConditionalWrite<'_> {
                     let (lost, unchecked) = (precedence.lost(), precedence.unchecked());
                     batch.puts.extend(patched.puts);
                     let (sealed, withheld) = Default::default();
+                    let (puts, overtaken) = (batch.puts, patched.overtaken);
                     let mut saved =
-                        Saved { stamp: outcome?, puts: batch.puts, lost, sealed, unchecked, withheld };
+                        Saved { stamp: outcome?, puts, lost, sealed, unchecked, withheld, overtaken };
                     if let Some(mut standings) = standings {
                         standings.extend(patched.standings);
                         saved.note_seals(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, value::RawValue};
 use tidemark_api::{ApiError, Fields, Op, OpKind};
-use tidemark_core::{DocKey, Revision, limits::MAX_FIELDS_BYTES};
+use tidemark_core::{Commit, DocKey, Revision, limits::MAX_FIELDS_BYTES};
 
 use super::fields;
 use crate::error::check_at_most;
@@ -13,6 +13,12 @@ use crate::error::check_at_most;
 struct Edit {
     set: Vec<(String, Box<RawValue>)>,
     unset: BTreeSet<String>,
+}
+
+pub struct Patches {
+    pub all: Vec<Patch>,
+    /// They may replace no value that has come since this commit, as clients count.
+    pub first_stamp: Option<Commit>,
 }
 
 /// All of a batch's edits of one revision that the index must hold, in order.
@@ -30,6 +36,18 @@ impl Patch {
     pub fn apply(&self, json: &str) -> Result<Option<String>, ApiError> {
         apply(json, &self.edits).map_err(|error| error.in_op(self.place, &self.id))
     }
+}
+
+/// Whether going from the fields `now` to `next` changes one that has changed since they were `earlier`.
+pub fn changes_again(earlier: &str, now: &str, next: &str) -> Result<bool, ApiError> {
+    let [earlier, now, next] =
+        [earlier, now, next].map(|json| fields::entries(json).map(BTreeMap::from_iter));
+    let (earlier, now, next) = (earlier?, now?, next?);
+    let differs = |other: &BTreeMap<String, &RawValue>, name| match (now.get(name), other.get(name)) {
+        (Some(one), Some(other)) => !is_same(one, other),
+        (one, other) => one.is_some() != other.is_some(),
+    };
+    Ok(now.keys().chain(next.keys()).any(|name| differs(&next, name) && differs(&earlier, name)))
 }
 
 /// Takes the patches out of a checked batch, and leaves every op in its place.
@@ -136,6 +154,21 @@ mod tests {
         assert_eq!(applied(held, ops).unwrap().unwrap(), expected);
         assert_eq!(applied(held, vec![patch(1, r#"{"a":["p"],"b":"\u0078"}"#, &["none"])]).unwrap(), None);
         assert!(applied(held, vec![patch(1, r#"{"n":123456789012345678902}"#, &[])]).unwrap().is_some());
+    }
+
+    #[test]
+    fn only_a_change_of_a_changed_field_counts() {
+        let (earlier, now) = (r#"{"kept":1,"edited":1,"removed":1}"#, r#"{"kept":1,"edited":2,"added":2}"#);
+        for (set, unset, counts) in [
+            (r#"{"kept":3,"new":3,"edited":2}"#, &["removed"][..], false),
+            ("{}", &["kept"], false),
+            (r#"{"edited":1}"#, &[], true),
+            (r#"{"removed":1}"#, &[], true),
+            ("{}", &["added"], true),
+        ] {
+            let next = applied(now, vec![patch(1, set, unset)]).unwrap().unwrap();
+            assert_eq!(changes_again(earlier, now, &next).unwrap(), counts, "{next}");
+        }
     }
 
     #[test]

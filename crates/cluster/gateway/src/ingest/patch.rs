@@ -6,8 +6,11 @@
 //! The put takes the patch's stamp, which must be above the row's. A row with as high a stamp may be the work of a later patch of
 //! the same field, and nothing records which fields that changed. Such a patch is refused, unless it would change nothing, as a
 //! retry would not.
+//!
+//! Its writer may send it again with a new stamp, and name the first. It then replaces only values that the row had at that commit.
+//! The new stamp is still needed: a late copy would pass that test once a later patch had set the field back.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -22,7 +25,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
     SUBMIT_TIMEOUT,
-    edits::Patch,
+    edits::{Patch, Patches, changes_again},
     held::{LONGEST_WAIT, export},
 };
 use crate::{
@@ -45,6 +48,8 @@ impl Default for PatchRoom {
 pub struct Patched<'a> {
     pub puts: Vec<Put>,
     pub standings: Vec<(DocKey, Standing)>,
+    /// The ids whose patches are left out, since they might replace what has come since their first stamp.
+    pub overtaken: Vec<String>,
     at: Commit,
     _room: Vec<SemaphorePermit<'a>>,
 }
@@ -59,10 +64,10 @@ impl Patched<'_> {
 
 pub async fn resolve<'a>(
     services: &'a Services,
-    patches: &Arc<Vec<Patch>>,
+    patches: &Arc<Patches>,
     stamp: PutStamp,
 ) -> Result<Patched<'a>, ApiError> {
-    if patches.is_empty() {
+    if patches.all.is_empty() {
         return Ok(Patched::default());
     }
     let Services { views, ingest, .. } = services;
@@ -70,19 +75,81 @@ pub async fn resolve<'a>(
     let newest = views.pass_within(SUBMIT_TIMEOUT).await?.commits().keyword;
     let mut wanted = Wanted::for_write(LONGEST_WAIT);
     wanted.session.keyword = newest;
-    let held =
-        views.pinned(&wanted, |pin| async move { read(&pin, patches, &ingest.patch_room).await }).await?;
-    let keys = Vec::from_iter(patches.iter().map(|patch| (patch.key, stamp)));
-    let lifts = services.lifts_for(Index::Keyword, &keys, |it| *it).await?;
-    let is_later = |(key, now): &(DocKey, Standing)| now.stamps.keyword < lifts.stamp(*key, stamp);
-    let rows = Vec::from_iter(held.puts.into_iter().zip(held.standings.iter().map(is_later)));
-    let patches = patches.clone();
-    let work = move || {
-        let puts =
-            patches.iter().zip(rows).map(|(patch, (row, is_later))| patched(patch, row, stamp, is_later));
-        puts.filter_map(Result::transpose).collect::<Result<_, _>>()
+    let held = views
+        .pinned(&wanted, |pin| async move { read(&pin, &patches.all, &ingest.patch_room).await })
+        .await?;
+    let are_later = is_later(services, stamp, &held.standings).await?;
+    let earlier = match patches.first_stamp {
+        Some(first) => earlier_fields(services, &patches.all, &held.standings, first).await?,
+        None => BTreeMap::new(),
     };
-    Ok(Patched { puts: ingest.env.run(ingest.lane_for_puts(Index::Keyword), work).await?, ..held })
+    let (rows, patches) = (held.puts, patches.clone());
+    let work = move || {
+        let (mut puts, mut overtaken) = (Vec::new(), Vec::new());
+        for ((patch, row), is_later) in patches.all.iter().zip(rows).zip(are_later) {
+            match patched(patch, row, stamp, is_later, earlier.get(&patch.key))? {
+                Outcome::Put(put) => puts.push(put),
+                Outcome::Overtaken => overtaken.push(patch.id.clone()),
+                Outcome::Needless => {}
+            }
+        }
+        Ok::<_, ApiError>((puts, overtaken))
+    };
+    let (puts, overtaken) = ingest.env.run(ingest.lane_for_puts(Index::Keyword), work).await?;
+    Ok(Patched { puts, overtaken, ..held })
+}
+
+/// For each row, whether this stamp is above its own.
+async fn is_later(
+    services: &Services,
+    stamp: PutStamp,
+    rows: &[(DocKey, Standing)],
+) -> Result<Vec<bool>, ApiError> {
+    let keys = Vec::from_iter(rows.iter().map(|(key, _)| (*key, stamp)));
+    let lifts = services.lifts_for(Index::Keyword, &keys, |it| *it).await?;
+    Ok(rows.iter().map(|(key, now)| now.stamps.keyword < lifts.stamp(*key, stamp)).collect())
+}
+
+/// The rows that have been written since a first stamp, with their fields at its commit. Those are unknown if the index had
+/// another revision then, or the commit has expired.
+async fn earlier_fields(
+    services: &Services,
+    patches: &[Patch],
+    rows: &[(DocKey, Standing)],
+    first_stamp: Commit,
+) -> Result<BTreeMap<DocKey, Option<String>>, ApiError> {
+    let are_untouched = is_later(services, PutStamp::at(first_stamp), rows).await?;
+    let written = patches.iter().zip(are_untouched).filter(|(_, is_untouched)| !is_untouched);
+    let written = &BTreeMap::from_iter(written.map(|(patch, _)| (patch.key, patch)));
+    let mut earlier = BTreeMap::from_iter(written.keys().map(|&key| (key, None)));
+    let numbering = services.views.numbering();
+    let at = numbering.inner(Index::Keyword, first_stamp);
+    if written.is_empty() || numbering.outer(Index::Keyword, at) != first_stamp {
+        return Ok(earlier);
+    }
+    let mut wanted = Wanted::for_write(LONGEST_WAIT);
+    wanted.at.keyword = Some(at);
+    let found = services.views.pinned(&wanted, |pin| async move {
+        let then = pin.standings(pin.view().await?, written.keys().copied()).await?;
+        let held =
+            written.values().zip(then).filter(|(patch, then)| then.held.keyword == Some(patch.revision));
+        let (keys, mut found) = (Vec::from_iter(held.map(|(patch, _)| patch.key)), Vec::new());
+        let partition = |key: &DocKey| key.partition(pin.partitions());
+        for mut rest in keys.chunk_by(|one, other| partition(one) == partition(other)) {
+            while !rest.is_empty() {
+                let rows = export(&pin, Index::Keyword, at, rest.to_vec()).await?;
+                found
+                    .extend(rows.iter().map(|row| (row.key, fields_of(&row.content).ok().map(String::from))));
+                rest = &rest[rows.len()..];
+            }
+        }
+        Ok(found)
+    });
+    match found.await {
+        Err(error) if error.code == ErrorCode::ViewExpired => {}
+        found => earlier.extend(found?),
+    }
+    Ok(earlier)
 }
 
 /// The rows as they are, in the order of the patches.
@@ -121,22 +188,48 @@ async fn read<'a>(pin: &Pin<'_>, patches: &[Patch], room: &'a PatchRoom) -> Resu
     let rows = try_join_all(calls).await?.concat();
     let row = |patch: &Patch| rows[keys.partition_point(|key| *key < patch.key)].clone();
     let _room = std::mem::take(&mut taken.lock().1);
-    Ok(Patched { puts: patches.iter().map(row).collect(), standings, at: view.at.keyword, _room })
+    Ok(Patched {
+        puts: patches.iter().map(row).collect(),
+        standings,
+        overtaken: Vec::new(),
+        at: view.at.keyword,
+        _room,
+    })
+}
+
+enum Outcome {
+    Put(Put),
+    Needless,
+    Overtaken,
 }
 
 /// A later patch is put even if it changes nothing, since its stamp must stop an earlier one that is still on its way.
-fn patched(patch: &Patch, row: Put, stamp: PutStamp, is_later: bool) -> Result<Option<Put>, ApiError> {
+fn patched(
+    patch: &Patch,
+    row: Put,
+    stamp: PutStamp,
+    is_later: bool,
+    earlier: Option<&Option<String>>,
+) -> Result<Outcome, ApiError> {
     let damaged =
         |_| unavailable("a shard sent a row that this gateway can't read").in_op(patch.place, &patch.id);
-    match (patch.apply(fields_of(&row.content).map_err(damaged)?)?, is_later) {
-        (None, false) => Ok(None),
-        (None, true) => Ok(Some(Put { stamp, ..row })),
-        (Some(fields), true) => {
-            Ok(Some(Put { stamp, content: with_fields(&row.content, &fields).map_err(damaged)?, ..row }))
-        }
+    let now = fields_of(&row.content).map_err(damaged)?;
+    match (patch.apply(now)?, is_later) {
+        (None, false) => Ok(Outcome::Needless),
+        (None, true) => Ok(Outcome::Put(Put { stamp, ..row })),
+        (Some(fields), true) => Ok(match earlier {
+            Some(None) => Outcome::Overtaken,
+            Some(Some(earlier)) if changes_again(earlier, now, &fields)? => Outcome::Overtaken,
+            _ => Outcome::Put(Put {
+                stamp,
+                content: with_fields(&row.content, &fields).map_err(damaged)?,
+                ..row
+            }),
+        }),
         (Some(_), false) => {
             let message = "the filing has been written since this batch's `stamp` was taken, so the patch might undo a later \
-                change. If it is still wanted, make an empty write to this index, and send the `commit` of its answer as `stamp`";
+                change. If it is still wanted, make an empty write to this index, and send the `commit` of its answer as `stamp`. \
+                With the old one as `first_stamp`, it replaces no field that has changed since";
             Err(ApiError::new(ErrorCode::NeedsStamp, message).in_op(patch.place, &patch.id))
         }
     }

@@ -73,6 +73,9 @@ impl Target {
                  leave `stamp` out",
             ));
         }
+        if request.first_stamp.is_some_and(|first| first == Commit::ZERO || Some(first) > request.stamp) {
+            return Err(ApiError::invalid("`first_stamp` must be from 1 to the batch's `stamp`"));
+        }
         request.landing().check()?;
         if let Some(time) =
             request.complete_through.filter(|time| time.millis_since(self.now) > MAX_WATERMARK_LEAD_MS)

@@ -72,7 +72,7 @@ impl Gateway {
         finished("prepare");
         submission.last_commit = landing::resolve(views, index, landing).await?;
 
-        let put_stamp = match submission.puts.is_empty() && patches.is_empty() {
+        let put_stamp = match submission.puts.is_empty() && patches.all.is_empty() {
             true => Stamp::default(),
             false => ingest.stamper.stamp(index, named).await?,
         };
@@ -87,7 +87,7 @@ impl Gateway {
             deletes,
             is_looked_up_later,
         };
-        let Saved { stamp, puts, mut lost, sealed, mut unchecked, mut withheld } =
+        let Saved { stamp, puts, mut lost, sealed, mut unchecked, mut withheld, overtaken } =
             write.save(services).await.map_err(|error| landing::with_session_advice(landing, error))?;
         ingest.stamper.note_acknowledged(index, stamp.commit);
         self.counters().count_saved(index, (puts.len(), deleted));
@@ -107,9 +107,10 @@ impl Gateway {
             lost.retain(|key| !outranked.contains(key));
         }
         lost.retain(|key| not_held.contains(key) && !sealed.contains(key));
+        let [not_held, lost] = [not_held, lost].map(|keys| [ids(&puts, keys), overtaken.clone()].concat());
         Ok(WriteResponse {
-            superseded: Some(ids(&puts, not_held)).filter(|ids| wait == Wait::Searchable || !ids.is_empty()),
-            lost: ids(&puts, lost),
+            superseded: Some(not_held).filter(|ids| wait == Wait::Searchable || !ids.is_empty()),
+            lost,
             withheld,
             unchecked: ids(&puts, unchecked),
             ..saved(views, index, stamp, landing.session.unwrap_or_default().0)

@@ -132,6 +132,7 @@ impl<G: Gateway> Run<'_, G> {
             session: Some(session),
             models: None,
             only_if_newer: false,
+            first_stamp: None,
         };
         let docs: Vec<_> = batch.changes.iter().rev().take(8).map(|change| change.doc()).collect();
         let (name, spoiled) = (self.now(), batch.spoiled);

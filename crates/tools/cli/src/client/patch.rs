@@ -17,7 +17,7 @@ use tidemark_client::{
     Client, ClientOptions, Error, Loader,
     api::{ErrorCode, Fields, ListRequest, Op, Session, Withheld, json_problem},
 };
-use tidemark_core::{Index, Revision, Scalar, limits::MAX_REVISION};
+use tidemark_core::{Commit, Index, Revision, Scalar, limits::MAX_REVISION};
 
 use super::{
     filter::FilterArgs,
@@ -79,6 +79,8 @@ struct Line {
 #[derive(Default, Serialize)]
 struct Report {
     patched: u64,
+    /// The filings that are left as another writer has changed them meanwhile.
+    lost: Vec<String>,
     /// Those that now match a rule.
     withheld: Vec<Withheld>,
     /// A search with this session sees them all.
@@ -96,9 +98,12 @@ fn assignment(text: &str) -> Result<(String, Value)> {
 
 pub async fn run(args: Args) -> Result<()> {
     let client = Client::new(&args.client)?;
+    let set = if args.from.is_none() { args.fields_to_set()? } else { Fields::default() };
+    // Whatever is changed from here on stays, even if the input or the answer to a question is long in coming.
+    let stamp = client.stamp_for_patches(args.patience).await.context("nothing was patched")?;
     let mut ops = match &args.from {
         Some(file) => read_lines(file).with_context(|| format!("nothing was patched: {}", file.display()))?,
-        None => args.ops(&client).await.context("nothing was patched")?,
+        None => args.ops(&client, set).await.context("nothing was patched")?,
     };
     // One filing's patches share a batch, and so keep their order.
     ops.sort_by(|one, other| one.id.cmp(&other.id));
@@ -112,7 +117,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (report, failure) = (Mutex::new(Report::default()), Mutex::new(None));
     let save_unless_failed = async |batch| {
         if failure.lock().is_none()
-            && let Err(error) = save(&client, batch, args.patience, &report).await
+            && let Err(error) = save(&client, stamp, batch, args.patience, &report).await
         {
             failure.lock().get_or_insert(error);
         }
@@ -130,24 +135,42 @@ pub async fn run(args: Args) -> Result<()> {
         });
     }
     args.format.print(&report, |it| format!("Patched {}.", count(it.patched, "filing")))?;
-    check_none_withheld(&report.withheld)
+    let outcomes = [check_none_lost(&report.lost), check_none_withheld(&report.withheld)];
+    let failures = Vec::from_iter(outcomes.iter().filter_map(|it| Some(it.as_ref().err()?.to_string())));
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+fn check_none_lost(lost: &[String]) -> Result<()> {
+    ensure!(
+        lost.is_empty(),
+        "{} lost to a change that came after the command began. The rest is saved. To replace that change, run the \
+         command again:{}",
+        count(lost.len() as u64, "filing"),
+        String::from_iter(lost.iter().take(10).map(|id| format!("\n  {id:?}")))
+    );
+    Ok(())
 }
 
 /// Sends a batch in parts if its filings are too large together.
 async fn save(
     client: &Client,
+    stamp: Commit,
     ops: Vec<Op>,
     patience: Duration,
     report: &Mutex<Report>,
 ) -> Result<(), Error> {
-    let (mut rest, mut size) = (&ops[..], ops.len());
+    let filings = Vec::from_iter(ops.chunk_by(|one, other| one.id == other.id));
+    let (mut rest, mut size) = (&filings[..], filings.len());
     while !rest.is_empty() {
         let (part, later) = rest.split_at(size.min(rest.len()));
-        match client.patch(part.to_vec(), patience).await {
+        match client.patch_from(stamp, part.concat(), patience).await {
             Err(error) if error.status() == Some(413) && part.len() > 1 => size = part.len() / 2,
             saved => {
                 let (saved, mut report) = (saved?, report.lock());
-                report.patched += part.len() as u64;
+                let taken = part.iter().filter(|ops| !saved.lost.contains(&ops[0].id));
+                report.patched += taken.map(|ops| ops.len() as u64).sum::<u64>();
+                report.lost.extend(saved.lost);
                 report.withheld.extend(saved.withheld);
                 report.session = report.session.merge(saved.session);
                 rest = later;
@@ -175,7 +198,7 @@ fn read_lines(file: &Path) -> Result<Vec<Op>> {
 }
 
 impl Args {
-    async fn ops(&self, client: &Client) -> Result<Vec<Op>> {
+    fn fields_to_set(&self) -> Result<Fields> {
         let mut set = self.set_json.clone().unwrap_or_default();
         for (name, value) in &self.set {
             ensure!(
@@ -184,7 +207,10 @@ impl Args {
             );
         }
         ensure!(!set.is_empty() || !self.unset.is_empty(), "give --set, --set-json or --unset");
-        let set = Fields::from_value(&set)?;
+        Ok(Fields::from_value(&set)?)
+    }
+
+    async fn ops(&self, client: &Client, set: Fields) -> Result<Vec<Op>> {
         let filings =
             if self.ids.is_empty() { self.matches(client).await? } else { self.named(client).await? };
         Ok(filings

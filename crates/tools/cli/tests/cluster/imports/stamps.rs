@@ -1,4 +1,4 @@
-//! No import undoes a correction that was made after it first began.
+//! No import, and no `tidemark patch`, undoes a correction that was made after it first began.
 
 use std::{process::Stdio, time::Duration};
 
@@ -237,4 +237,60 @@ async fn an_import_saves_all_and_then_fails_for_a_withheld_filing() {
         assert_says(&said, &["1 filing will be withheld", "24-CV-7"]);
     }
     assert_eq!(text_of(&cluster, "24-cv-8").await, "order");
+}
+
+/// The command's first write is for its stamp. By its second, it has yet to send the fifth batch, which has the 9s.
+#[tokio::test]
+async fn a_patch_leaves_a_field_that_is_corrected_while_it_runs_and_keeps_a_change_of_another() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let ids = || (0..4000).chain(9001..9004).map(|id| format!("{id:04}"));
+    desk.write("all.jsonl", ids().map(|id| json!({"id": id, "text": "order", "status": "open"})));
+    desk.run(&cluster, "import all.jsonl").await.unwrap();
+    for nth in [1, 2] {
+        let state = Arc::new((Gateway::new(cluster.url.clone()), tokio::sync::Mutex::new(0)));
+        let proxy = proxy_after(&cluster, move |_| {
+            let state = state.clone();
+            async move {
+                let (gateway, mut answers) = (&state.0, state.1.lock().await);
+                *answers += 1;
+                if *answers == nth {
+                    let set = |id, set| json!({"op": "patch", "id": id, "revision": 1, "set": set});
+                    let ops = [set("9001", json!({"status": nth})), set("9002", json!({"judge": nth}))];
+                    gateway.correct("keyword", json!(ops)).await;
+                }
+            }
+        })
+        .await;
+        let status = format!("shut {nth}");
+        desk.write("shut.jsonl", ids().map(|id| json!({"id": id, "revision": 1, "set": {"status": status}})));
+        let said = desk.run(&proxy, "patch --from shut.jsonl").await;
+        for (id, fields) in [
+            ("9001", json!({"status": nth})),
+            ("9002", json!({"status": status, "judge": nth})),
+            ("9003", json!({"status": status})),
+        ] {
+            assert_eq!(held_in(&cluster, "keyword", id).await["fields"], fields);
+        }
+        assert_says(&said.unwrap_err(), &["1 filing lost", "\"9001\""]);
+    }
+}
+
+#[tokio::test]
+async fn a_patch_whose_first_stamp_has_expired_leaves_every_filing_that_was_written_since() {
+    let settings = tidemark_wire::map::Settings { retention_ms: 2000, lag_bound_ms: 1000, ..SETTINGS };
+    let cluster = Cluster::start_with(settings, |_| {}).await;
+    let stamp = async || cluster.write("keyword", json!([])).await["commit"].take();
+    cluster.write("keyword", json!([correction("a"), correction("b")])).await;
+    let set = |id, set| json!({"op": "patch", "id": id, "revision": 1, "set": set});
+    let first = stamp().await;
+    cluster.correct("keyword", json!([set("a", json!({"judge": "Lynch"}))])).await;
+    let read = json!({"ids": ["a"], "at": first});
+    let has_expired = async || cluster.post("/v1/indexes/keyword/read", read.clone()).await.err();
+    eventually("the commit expires", async || has_expired().await.filter(|it| it.status == 410)).await;
+    let ops = ["a", "b"].map(|id| set(id, json!({"status": "shut"})));
+    let batch = json!({"ops": ops, "stamp": stamp().await, "first_stamp": first});
+    assert_eq!(cluster.try_write("keyword", batch).await.unwrap()["lost"], json!(["a"]));
+    assert_eq!(held_in(&cluster, "keyword", "b").await["fields"], json!({"status": "shut"}));
+    let reversed = json!({"ops": ops, "stamp": first, "first_stamp": stamp().await});
+    cluster.try_write("keyword", reversed).await.unwrap_err().assert(400, "invalid_request", "first_stamp");
 }
