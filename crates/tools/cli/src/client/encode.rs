@@ -1,11 +1,14 @@
 //! `tidemark encode`: a writer that makes vectors from the keyword index's texts.
 //!
 //! It works in rounds, each of which lists the changes since the last. After a round every vector is of its filing's text at that
-//! round's commit, or of a later one, and only then does the watermark move. The first round lists every filing, and trusts a
-//! vector of the text's own revision.
+//! round's commit, or of a later one, and only then does the watermark move. The first round lists every filing, and encodes
+//! those that lack vectors.
+//!
+//! Nothing says which text the other vectors were made of, and a correction may have kept its revision. So a *renewal* makes them all
+//! again, a few between each two rounds, and the watermark waits for its end.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs, io,
     path::PathBuf,
     time::{Duration, Instant},
@@ -41,6 +44,8 @@ const IDLE_BOOKMARK_AGE: Duration = Duration::from_secs(60);
 const TEXTS_A_READ: usize = 100;
 /// A few seconds' work for a thread, so that filings become searchable as it goes.
 const TEXT_BYTES_PER_THREAD: usize = 32 << 10;
+/// New filings wait for so many of a renewal's.
+const RENEWED_AT_ONCE: usize = 32;
 /// 64 MB for a round.
 const MOST_REMEMBERED: usize = 1 << 20;
 
@@ -58,6 +63,9 @@ pub struct Args {
     /// Where it keeps its place [default: in the cache]
     #[arg(long, value_name = "FILE")]
     bookmark: Option<PathBuf>,
+    /// Vouch that each vector of its text's revision was made of that text, as after an import, and spare encoding them again
+    #[arg(long, conflicts_with = "follow")]
+    trust_vectors: bool,
     /// How many threads encode text [default: one for each core]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -82,6 +90,8 @@ struct Bookmark {
     /// Where the round under way will end. A round that begins again keeps it, since it may have skipped some filings.
     through: Option<Commit>,
     cursor: Option<String>,
+    /// The next page of a renewal, while one is due.
+    renewal: Option<ChangesRequest>,
     /// The cluster must still have these commits of the vector indexes.
     written: Commits,
 }
@@ -96,6 +106,14 @@ struct Report {
 
 /// A hash of each text that a round has made vectors of. None if those are not all known.
 type Remembered = Option<HashMap<DocKey, DocKey>>;
+
+/// Why a filing is looked at.
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    /// Its text may be the one that its vectors were made of, as after a patch.
+    Change,
+    Renewal,
+}
 
 struct Text {
     id: String,
@@ -113,6 +131,13 @@ struct Encoder {
     bookmarked: Instant,
     this_round: Remembered,
     last_round: Remembered,
+    trusts_vectors: bool,
+    /// The next page may have been partly encoded before a crash or a failure.
+    may_repeat_page: bool,
+    /// What is left of the renewal's page.
+    renewing: Option<ChangesResponse>,
+    /// The filings that have been encoded since the first round began, which a renewal can skip.
+    renewed: HashSet<DocKey>,
     report: Report,
 }
 
@@ -156,10 +181,15 @@ pub async fn run(mut args: Args) -> Result<()> {
         file,
         this_round: saved.is_none().then(HashMap::new),
         last_round: None,
+        trusts_vectors: args.trust_vectors,
+        may_repeat_page: saved.is_some(),
+        renewing: None,
+        renewed: HashSet::new(),
         bookmark: saved.unwrap_or(fresh),
         bookmarked: Instant::now(),
         report: Report::default(),
     };
+    encoder.bookmark.renewal.take_if(|_| args.trust_vectors);
     encoder.work().await?;
     let report = encoder.report;
     args.format.print(&report, |it| format!("Encoded {}.", count(it.encoded, "filing")))?;
@@ -177,7 +207,13 @@ impl Encoder {
         let (mut is_failing, mut has_caught_up) = (false, false);
         loop {
             let (before, is_resumed) = (self.report.encoded, self.bookmark.through.is_some());
-            let error = match self.round().await {
+            let error = match async {
+                self.renew_some().await?;
+                self.round().await
+            }
+            .await
+            {
+                Ok(()) if self.bookmark.renewal.is_some() => continue,
                 Ok(()) if self.writer.is_none() && !is_resumed => return Ok(()),
                 Ok(()) => {
                     if self.writer.is_some() && (is_failing || !has_caught_up) {
@@ -198,7 +234,8 @@ impl Encoder {
                 Some(Error::Refused { error, .. })
                     if error.unknown_session || error.code == ErrorCode::ViewExpired =>
                 {
-                    note("The cluster has lost some commits, so every filing is compared again.");
+                    note("The cluster has lost some commits, so every filing is listed again.");
+                    (self.renewing, self.renewed, self.may_repeat_page) = Default::default();
                     let Bookmark { cluster, indexes, .. } = std::mem::take(&mut self.bookmark);
                     (self.bookmark, self.this_round) =
                         (Bookmark { cluster, indexes, ..Bookmark::default() }, None);
@@ -208,7 +245,7 @@ impl Encoder {
                         note(format!("{cause}\nTrying again, with nothing missed."));
                     }
                     // A write that got no answer may have been saved.
-                    self.this_round = None;
+                    (self.this_round, self.may_repeat_page) = (None, true);
                 }
                 _ => return Err(error),
             }
@@ -224,15 +261,21 @@ impl Encoder {
             let is_first = request.since == Commit::ZERO || page.unknown_since;
             let has_work = !page.documents.is_empty();
             if has_work {
+                let wanted = self.wanted(&page.documents, is_first);
                 if is_first {
                     self.save_bookmark()?;
                 }
-                self.fill(&page, is_first).await?;
+                self.fill(&wanted, page.through, Cause::Change).await?;
             }
+            self.may_repeat_page = false;
             let is_last = page.cursor.is_none();
             if is_last {
                 // Even with no watermark to send, this shows whether the cluster still has what was written.
-                self.write_empty(Some(&page).filter(|page| page.through == through)).await?;
+                let is_complete = page.through == through && self.bookmark.renewal.is_none();
+                self.write_empty(is_complete.then_some(&page)).await?;
+                if self.bookmark.renewal.is_none() {
+                    self.renewed = HashSet::new();
+                }
                 (self.bookmark.since, self.bookmark.through) = (through, None);
                 self.last_round = self.this_round.replace(HashMap::new());
             }
@@ -275,13 +318,56 @@ impl Encoder {
         Ok(())
     }
 
-    async fn fill(&mut self, page: &ChangesResponse, is_first: bool) -> Result<()> {
-        let indexes = self.bookmark.indexes.clone();
-        let least = |it: &ChangedDocument| indexes.iter().map(|&index| it.revisions[index]).min().flatten();
-        let is_wanted = |it: &&ChangedDocument| {
-            least(it) < it.revisions.keyword || (!is_first && least(it) == it.revisions.keyword)
+    /// The lowest revision of a filing's vectors.
+    fn least(&self, filing: &ChangedDocument) -> Option<Revision> {
+        self.bookmark.indexes.iter().map(|&index| filing.revisions[index]).min().flatten()
+    }
+
+    /// The filings that a round deals with. A first one leaves those that have vectors to a renewal.
+    fn wanted(&mut self, listed: &[ChangedDocument], is_first: bool) -> Vec<ChangedDocument> {
+        let with_vectors = |it: &ChangedDocument| self.least(it) == it.revisions.keyword;
+        let has_some = listed.iter().any(with_vectors);
+        // A repeated page has this writer's own vectors, which are no cause for a renewal.
+        let leaves_them =
+            is_first && (self.trusts_vectors || self.bookmark.renewal.is_some() || !self.may_repeat_page);
+        let wanted = listed
+            .iter()
+            .filter(|it| self.least(it) < it.revisions.keyword || (with_vectors(it) && !leaves_them));
+        let wanted = wanted.cloned().collect();
+        if leaves_them && has_some && !self.trusts_vectors && self.bookmark.renewal.is_none() {
+            note(
+                "No bookmark says which texts the cluster's vectors were made of, so they are made again. See --trust-vectors.",
+            );
+            self.bookmark.renewal = Some(ChangesRequest::default());
+        }
+        wanted
+    }
+
+    async fn renew_some(&mut self) -> Result<()> {
+        // A first round that is under way comes first.
+        let Some(request) = self.bookmark.renewal.as_ref().filter(|_| self.bookmark.through.is_none()) else {
+            return Ok(());
         };
-        let wanted = Vec::from_iter(page.documents.iter().filter(is_wanted));
+        let mut page = match self.renewing.take() {
+            Some(page) => page,
+            None => self.client.changes(request).await?,
+        };
+        page.documents.retain(|it| {
+            self.least(it) == it.revisions.keyword && !self.renewed.contains(&DocKey::of(&it.id))
+        });
+        let some = page.documents.split_off(page.documents.len().saturating_sub(RENEWED_AT_ONCE));
+        self.fill(&some, page.through, Cause::Renewal).await?;
+        if !page.documents.is_empty() {
+            self.renewing = Some(page);
+            return Ok(());
+        }
+        self.bookmark.renewal =
+            page.cursor.map(|it| ChangesRequest { since: Commit::ZERO, cursor: Some(it) });
+        self.save_bookmark()
+    }
+
+    /// It reads the texts at the keyword commit `through`, or a later one.
+    async fn fill(&mut self, wanted: &[ChangedDocument], through: Commit, cause: Cause) -> Result<()> {
         if wanted.is_empty() {
             return Ok(());
         }
@@ -290,13 +376,13 @@ impl Encoder {
         let loader = Loader::new(self.client.clone(), PATIENCE)
             .with_stamps_up_to(self.bookmark.written.map(|&it| Some(it)));
         for changed in wanted.chunks(TEXTS_A_READ) {
-            let session = Commits { keyword: page.through, ..Commits::default() };
+            let session = Commits { keyword: through, ..Commits::default() };
             let ids = changed.iter().map(|it| it.id.clone()).collect();
             let mut texts = self
                 .read(ids, ReadRequest { session: Some(Session(session)), ..ReadRequest::default() })
                 .await?;
-            let vectors = HashMap::<_, _>::from_iter(changed.iter().map(|it| (&it.id, least(it))));
-            let has_vectors = |it: &Text| vectors[&it.id] == Some(it.revision);
+            let vectors = HashMap::<_, _>::from_iter(changed.iter().map(|it| (&it.id, self.least(it))));
+            let has_vectors = |it: &Text| cause == Cause::Change && vectors[&it.id] == Some(it.revision);
             let sources = self.sources(texts.iter().filter(|it| has_vectors(it))).await?;
             texts.retain(|it| {
                 !has_vectors(it) || sources.get(&DocKey::of(&it.id)) != Some(&DocKey::of(&it.text))
@@ -366,15 +452,15 @@ impl Encoder {
         let work = move || {
             Vec::from_par_iter(texts.into_par_iter().with_max_len(1).map(|it| (encode(&it.text), it)))
         };
-        let (mut ops, mut encoded) = (PerIndex::<Vec<Op>>::default(), 0);
+        let (mut ops, mut encoded) = (PerIndex::<Vec<Op>>::default(), Vec::new());
         for (made, Text { id, revision, text }) in tokio::task::spawn_blocking(work).await? {
             match made {
                 Ok((vector, tokens)) => {
                     self.this_round.take_if(|all| all.len() >= MOST_REMEMBERED);
                     self.this_round.as_mut().map(|all| all.insert(DocKey::of(&id), DocKey::of(&text)));
                     ops.dense.push(Op::put_vector(&id, revision, vector.0));
+                    encoded.push(DocKey::of(&id));
                     ops.token.push(Op::put_tokens(id, revision, tokens));
-                    encoded += 1;
                 }
                 Err(cause) => {
                     note(format!("Warning: {id:?} could not be encoded: {cause}"));
@@ -390,7 +476,8 @@ impl Encoder {
         for loaded in futures::future::try_join_all(writes).await? {
             self.bookmark.written = self.bookmark.written.merge(loaded.session.0);
         }
-        self.report.encoded += encoded;
+        self.report.encoded += encoded.len() as u64;
+        self.renewed.extend(encoded.into_iter().take(MOST_REMEMBERED - self.renewed.len()));
         Ok(())
     }
 }

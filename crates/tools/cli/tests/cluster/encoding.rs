@@ -133,3 +133,51 @@ async fn a_chain_of_listings_misses_no_change() {
     let unknown = changes(json!({"since": 1u64 << 50})).await;
     assert_eq!((count(&unknown), &unknown["unknown_since"]), (1000, &json!(true)));
 }
+
+#[tokio::test]
+async fn with_no_bookmark_of_its_cluster_it_finds_a_correction_that_kept_its_revision() {
+    let (cluster, encoder, desk) = start().await;
+    let line = "encode --threads 1 --bookmark place";
+    cluster.write("keyword", (0..40).map(|id| text(&id.to_string(), 1, "tax")).collect::<Value>()).await;
+    assert_eq!(desk.json(&cluster, line).await["encoded"], 40);
+    let file = desk.path().join("place");
+    let own: Value = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+    // It is lost, it is of the cluster before a restore, or it names commits that a recovery has lost.
+    let others =
+        [json!({"cluster": "another"}), json!({"since": 1u64 << 50})].map(|it| with(own.clone(), it));
+    let bookmarks = [None].into_iter().chain(others.map(Some));
+    for (new, (bookmark, corrected)) in (1..).zip(bookmarks.zip(["water rights", "immunity", "officers"])) {
+        cluster
+            .correct("keyword", json!([text("7", 1, corrected), text(&format!("new-{new}"), 1, "tax")]))
+            .await;
+        match bookmark {
+            Some(bookmark) => std::fs::write(&file, bookmark.to_string()).unwrap(),
+            None => std::fs::remove_file(&file).unwrap(),
+        }
+        assert_eq!(desk.json(&cluster, line).await["encoded"], 40 + new, "each is encoded once");
+        eventually("it has its vector", async || has(&cluster, &encoder, "7", corrected).await).await;
+        assert_eq!(desk.json(&cluster, line).await["encoded"], 0);
+    }
+    std::fs::remove_file(&file).unwrap();
+    assert_eq!(desk.json(&cluster, &format!("{line} --trust-vectors")).await["encoded"], 0);
+    assert_eq!(desk.json(&cluster, line).await["encoded"], 0);
+
+    std::fs::remove_file(&file).unwrap();
+    let (all, time) = ((0..40).map(|id| text(&id.to_string(), 1, "warrant")), "2020-01-01T00:00:00.000Z");
+    cluster.correct("keyword", all.collect::<Value>()).await;
+    cluster
+        .try_write("keyword", json!({"ops": [], "writer": "court", "complete_through": time}))
+        .await
+        .unwrap();
+    let _follower =
+        desk.command(&cluster, &format!("{line} --follow")).stderr(Stdio::null()).spawn().unwrap();
+    let status = async || cluster.get("/v1/status").await.ok();
+    let has_watermark = async || status().await.filter(|it| it["indexes"]["dense"]["source_time"] == time);
+    eventually("the watermark is passed on", has_watermark).await;
+    for id in 0..40 {
+        assert!(
+            has(&cluster, &encoder, &id.to_string(), "warrant").await.is_some(),
+            "{id} comes after the watermark"
+        );
+    }
+}
