@@ -22,6 +22,8 @@ use crate::{
 
 /// A filing's fields may take 64 KiB, and a reply lists up to 2,000 filings.
 const MOST_FIELD_BYTES: usize = 512;
+/// A caption can name hundreds of parties. So the first filings of a reply may have longer titles, up to this much in all.
+const SPARE_TITLE_BYTES: usize = 1 << 18;
 /// Twice the most that a reply lists, which is nearly always enough.
 const FIRST_LOT: usize = 1 << 12;
 
@@ -86,6 +88,7 @@ struct Search<'a> {
     /// The ordinals of the new filings, if only those are wanted.
     new: Option<FixedBitSet>,
     reply: LookedUp,
+    spare_title_bytes: usize,
 }
 
 impl Scoped<'_> {
@@ -107,6 +110,7 @@ impl Scoped<'_> {
                 sought: Sought::new(&request.filter, stop),
                 new: request.since.map(|since| reader.new_since(since, stop)).transpose()?,
                 reply: LookedUp::default(),
+                spare_title_bytes: SPARE_TITLE_BYTES,
             };
             match (&request.citations, &request.titles, &request.name) {
                 (Some(citations), ..) => search.by_field(&request.roles.citation, citations)?,
@@ -119,11 +123,11 @@ impl Scoped<'_> {
     }
 }
 
-fn first_values(values: Vec<Cow<'_, str>>) -> Vec<String> {
+fn first_values(values: Vec<Cow<'_, str>>, most_bytes: usize) -> Vec<String> {
     let mut bytes = 0;
     let kept = values.into_iter().take_while(|value| {
         bytes += value.len() + 1;
-        bytes <= MOST_FIELD_BYTES
+        bytes <= most_bytes
     });
     kept.map(Into::into).collect()
 }
@@ -257,8 +261,11 @@ impl<'a> Search<'a> {
             if !self.meets_operators(segment, row, || [&titles[..], &citations].concat().join(", "))? {
                 continue;
             }
-            case.citations = first_values(citations);
-            case.titles = first_values(titles);
+            case.citations = first_values(citations, MOST_FIELD_BYTES);
+            let excess = titles.first().map_or(0, |title| (title.len() + 1).saturating_sub(MOST_FIELD_BYTES));
+            let granted = if excess <= self.spare_title_bytes { excess } else { 0 };
+            self.spare_title_bytes -= granted;
+            case.titles = first_values(titles, MOST_FIELD_BYTES + granted);
             case.year = year_of(&dates);
             match is_eligible {
                 true => self.reply.cases.push(case),

@@ -142,3 +142,32 @@ async fn an_unknown_a_sealed_and_a_withheld_filing_get_the_same_refusal() {
     }
     assert_eq!(ids(&search(&cluster, json!({"like": "open", "at": at})).await.unwrap()), [""; 0]);
 }
+
+#[tokio::test]
+async fn a_case_with_a_long_caption_is_known_by_its_name() {
+    let cluster = Cluster::start().await;
+    let others = String::from_iter((0..300).map(|number| format!(", Jane Roe {number}")));
+    let title = format!("John Harlow{others} v. Peter Venn");
+    let session = cluster.load(&[case("long", &title, &["512 U.S. 100"], "We affirm.")]).await;
+    let text = "Harlow v. Venn, 512 U.S. 100 (1994). Smith v. Venn, 512 U.S. 100 (1994).";
+    let answer = crate::briefs::check(&cluster, json!({"text": text, "session": session})).await;
+    assert_eq!(crate::briefs::each(&answer, "/status"), json!(["found", "name_differs"]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the companion case gets a warning")]
+async fn a_companion_case_is_known_by_its_name() {
+    let cluster = Cluster::start().await;
+    let text = "BROWN v. BOARD OF EDUCATION\n\nTogether with No. 2, Briggs v. Elliott, on appeal from South Carolina.";
+    let session =
+        cluster.load(&[case("brown", "Brown v. Board of Education", &["347 U.S. 483"], text)]).await;
+    let warnings = async |name: &str| {
+        let body = json!({"text": format!("{name}, 347 U.S. 483"), "ranking": "legal", "session": session});
+        search(&cluster, body).await.unwrap()["warnings"].to_string()
+    };
+    assert!(warnings("Smith v. Jones").await.contains("name_differs"));
+    assert!(
+        !warnings("Briggs v. Elliott").await.contains("name_differs"),
+        "the companion case gets a warning"
+    );
+}
