@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
-use tidemark_api::{Landing, OpKind, WriteRequest, WriteResponse};
+use tidemark_api::{Landing, OpKind, Wait, WriteRequest, WriteResponse};
 use tidemark_core::{Commit, Index, Timestamp};
 use tokio::time::Instant;
 
@@ -151,7 +151,12 @@ impl Client {
             batch.landing = self.watermark_landing(index).await?;
         }
         let failed_before = *failed;
-        let outcome = self.call_counting(&Request::write(index, batch), failed).await;
+        let request = Request::write(index, batch);
+        let outcome = match batch.write.wait {
+            // Its wait is for the shards, which no other gateway would shorten.
+            Some(Wait::Searchable) => self.call_counting(&request, failed).await,
+            _ => self.call_with_copies(&request, failed).await,
+        };
         if *failed > failed_before {
             self.note_unanswered(index, batch.landing);
         }

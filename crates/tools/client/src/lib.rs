@@ -1,10 +1,11 @@
 //! A client for the HTTP API.
 //!
 //! A [`Client`] spreads requests over its gateways, the quicker ones getting more, and tries the next when one fails or
-//! falls silent. It keeps no session: pass each response's `session` to the next request.
+//! falls silent. A batch that is late goes to a second gateway too. It keeps no session: pass each response's `session` to the next request.
 
 mod clock;
 mod connections;
+mod copies;
 mod deliver;
 mod error;
 mod landing;

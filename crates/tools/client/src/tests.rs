@@ -215,6 +215,99 @@ async fn a_slow_request_to_a_live_gateway_is_not_sent_again() {
     assert_eq!((answer.is_ok(), unknown), (true, 0));
 }
 
+/// A gateway that answers probes and empty writes at once, and holds other batches until the watch says how they end.
+async fn holding_gateway() -> (String, watch::Sender<Option<StatusCode>>, Arc<Mutex<u32>>) {
+    let ((ending, gate), batches) = (watch::channel(Some(StatusCode::OK)), Arc::new(Mutex::new(0)));
+    let count = batches.clone();
+    let app = axum::Router::new().fallback(move |body: String| {
+        let (mut gate, count) = (gate.clone(), count.clone());
+        async move {
+            let mut status = StatusCode::OK;
+            if body.contains("delete") {
+                *count.lock() += 1;
+                status = gate.wait_for(Option::is_some).await.unwrap().unwrap();
+            }
+            (status, json!({"commit": 7, "commit_time": Timestamp(0), "session": "7.0.0"}).to_string())
+        }
+    });
+    (serve(app).await, ending, batches)
+}
+
+async fn deliver_a_delete(client: &Client, patience: Duration) -> Result<crate::Delivered, crate::Error> {
+    let write = vec![Op::delete("a", Revision(1))].into();
+    let delivery = client.deliver(Index::Keyword, &write, patience);
+    tokio::time::timeout(Duration::from_secs(30), delivery).await.expect("the batch is still held")
+}
+
+/// A client that has earned this many copies.
+async fn seasoned(urls: [String; 2], copies: u32) -> Client {
+    let client = Client::new(&ClientOptions::new(urls)).unwrap();
+    for _ in 0..10 * copies {
+        client.deliver(Index::Keyword, &WriteRequest::default(), Duration::ZERO).await.unwrap();
+    }
+    client
+}
+
+#[tokio::test]
+async fn batches_go_round_a_gateway_whose_disk_hangs() {
+    let ((hung, ending, held), (sound, _ending, _)) = tokio::join!(holding_gateway(), holding_gateway());
+    let client = seasoned([hung, sound], 10).await;
+    ending.send_replace(None);
+    let mut failed = 0;
+    while *held.lock() == 0 {
+        failed += deliver_a_delete(&client, Duration::ZERO).await.unwrap().failed;
+    }
+    assert!(failed > 0, "the held batch may yet be saved");
+    for _ in 0..20 {
+        deliver_a_delete(&client, Duration::ZERO).await.unwrap();
+    }
+    assert!(*held.lock() < 5, "{held:?}");
+}
+
+#[tokio::test]
+async fn copies_are_few_when_every_gateway_is_slow() {
+    let ((first, one, ones), (second, two, twos)) = tokio::join!(holding_gateway(), holding_gateway());
+    let client = seasoned([first, second], 2).await;
+    let end_with = |ending| [&one, &two].map(|gate| gate.send_replace(ending));
+    let arrived = || *ones.lock() + *twos.lock();
+    end_with(None);
+    let deliver = |client: Client| async move { deliver_a_delete(&client, Duration::ZERO).await };
+    let crowd: tokio::task::JoinSet<_> = (0..20).map(|_| deliver(client.clone())).collect();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    end_with(Some(StatusCode::OK));
+    assert!(crowd.join_all().await.iter().all(Result::is_ok));
+    assert!(arrived() <= 22, "{}", arrived());
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_hide_that_a_copy_may_be_saved() {
+    let ((first, one, ones), (second, two, twos)) = tokio::join!(holding_gateway(), holding_gateway());
+    let client = seasoned([first, second], 1).await;
+    let end_with = |ending| [&one, &two].map(|gate| gate.send_replace(ending));
+    end_with(None);
+    let (outcome, _) = tokio::join!(deliver_a_delete(&client, Duration::ZERO), async {
+        while *ones.lock() + *twos.lock() < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        end_with(Some(StatusCode::TOO_MANY_REQUESTS))
+    });
+    assert!(outcome.unwrap_err().outcome_unknown());
+}
+
+#[tokio::test]
+async fn a_writer_that_never_searches_leaves_a_slow_gateway() {
+    let slow_writes = Arc::new(Mutex::new(0));
+    let (count, (quick, _)) = (slow_writes.clone(), gateway(&[]).await);
+    let slow =
+        axum::Router::new().route("/readyz", axum::routing::get(async || "")).fallback(async move || {
+            *count.lock() += 1;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            json!({"commit": 7, "commit_time": Timestamp(0), "session": "7.0.0"}).to_string()
+        });
+    seasoned([serve(slow).await, quick], 20).await;
+    assert!(*slow_writes.lock() < 40, "{slow_writes:?} of 200");
+}
+
 #[tokio::test]
 async fn a_load_goes_on_in_smaller_batches_after_a_slow_upload() {
     let saved = Arc::new(Mutex::new(Vec::new()));

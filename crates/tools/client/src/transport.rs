@@ -22,6 +22,7 @@ use crate::{
     ClientOptions, Error,
     clock::CommitTimes,
     connections::{Connections, tls_config},
+    copies::CopyBudget,
     liveness::Liveness,
     speed::{Speed, choose},
     stamps::Stamps,
@@ -64,7 +65,19 @@ pub(crate) struct Gateway {
     url: String,
     connections: Connections,
     liveness: Liveness,
-    speed: Speed,
+    search_speed: Speed,
+    /// Kept apart, since a writer may send no searches, and searches need no disk.
+    pub write_speed: Speed,
+}
+
+impl Gateway {
+    pub fn no_answer(&self, cause: String) -> Error {
+        Error::NoAnswer { url: self.url.clone(), cause }
+    }
+
+    fn speed_for(&self, request: &Request) -> &Speed {
+        if request.is_write() { &self.write_speed } else { &self.search_speed }
+    }
 }
 
 struct Shared {
@@ -73,6 +86,7 @@ struct Shared {
     authorization: Option<HeaderValue>,
     commit_times: CommitTimes,
     stamps: PerIndex<Stamps>,
+    copy_budget: CopyBudget,
     /// The last commit that an unanswered watermark may land in.
     in_doubt_through: Mutex<PerIndex<Commit>>,
 }
@@ -106,6 +120,7 @@ impl Client {
                 authorization,
                 commit_times: CommitTimes::default(),
                 stamps: PerIndex::default(),
+                copy_budget: CopyBudget::default(),
                 in_doubt_through: Mutex::default(),
             }),
             timeout: None,
@@ -123,6 +138,10 @@ impl Client {
 
     pub(crate) fn stamps(&self, index: Index) -> &Stamps {
         &self.shared.stamps[index]
+    }
+
+    pub(crate) fn copy_budget(&self) -> &CopyBudget {
+        &self.shared.copy_budget
     }
 
     pub(crate) fn in_doubt_through(&self) -> &Mutex<PerIndex<Commit>> {
@@ -162,7 +181,7 @@ impl Client {
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<(&'a Gateway, Bytes), Error> {
         let mut failure: Option<Error> = None;
-        let (mut line, mut live) = self.line();
+        let (mut line, mut live) = self.line(request);
         while let Some(gateway) = line.pop_front() {
             live = live.saturating_sub(1);
             let error = tokio::select! {
@@ -194,22 +213,28 @@ impl Client {
     }
 
     /// Every gateway: those that answered lately first, taking turns at the front by their speed. Also how many those are.
-    fn line(&self) -> (VecDeque<&Arc<Gateway>>, usize) {
+    fn line(&self, request: &Request) -> (VecDeque<&Arc<Gateway>>, usize) {
         let (mut line, avoided): (Vec<_>, Vec<_>) = (self.shared.gateways.iter()).partition(|gateway| {
             self.shared.gateways.len() == 1 || !gateway.liveness.is_avoided(|| self.probe(gateway))
         });
         let turn = self.shared.turn.fetch_add(1, Ordering::Relaxed);
-        let first = choose(line.iter().map(|gateway| &gateway.speed), turn);
+        let first = choose(line.iter().map(|gateway| gateway.speed_for(request)), turn);
         line.rotate_left(first);
         let live = line.len();
         (line.into_iter().chain(avoided).collect(), live)
     }
 
+    pub(crate) fn quickest_writer_but(&self, slow: &Gateway) -> Option<&Gateway> {
+        let others = self.shared.gateways.iter().filter(|it| !std::ptr::eq(&***it, slow));
+        let live = others.filter(|it| !it.liveness.is_avoided(|| self.probe(it)));
+        live.min_by_key(|it| (it.write_speed.is_shunned(), it.write_speed.typical())).map(Arc::as_ref)
+    }
+
     async fn silence(&self, gateway: &Arc<Gateway>, request: &Request) -> Error {
-        let sending = Duration::from_millis((request.body.len() / SLOW_LINK_BYTES_PER_MS) as u64);
-        let least = sending + if request.changes_state() { CHANGE_PATIENCE } else { Duration::ZERO };
+        let least =
+            request.sending_time() + if request.changes_state() { CHANGE_PATIENCE } else { Duration::ZERO };
         gateway.liveness.silence(least, || self.probe(gateway)).await;
-        Error::NoAnswer { url: gateway.url.clone(), cause: "it fell silent".into() }
+        gateway.no_answer("it fell silent".into())
     }
 
     /// Any answer will do, and [`Self::exchange`] notes it.
@@ -221,9 +246,9 @@ impl Client {
 
     pub(crate) async fn attempt(&self, gateway: &Gateway, request: &Request) -> Result<Bytes, Error> {
         let timeout = self.timeout.map_or(request.timeout, |timeout| timeout.min(request.timeout));
-        tokio::time::timeout(timeout, self.exchange(gateway, request)).await.unwrap_or_else(|_| {
-            Err(Error::NoAnswer { url: gateway.url.clone(), cause: format!("waited {timeout:?}") })
-        })
+        tokio::time::timeout(timeout, self.exchange(gateway, request))
+            .await
+            .unwrap_or_else(|_| Err(gateway.no_answer(format!("waited {timeout:?}"))))
     }
 
     async fn exchange(&self, gateway: &Gateway, request: &Request) -> Result<Bytes, Error> {
@@ -249,8 +274,8 @@ impl Client {
             body.collect().await.map_err(|error| Error::NoAnswer { url: url(), cause: root_cause(&error) });
         let body = body?.to_bytes();
         if head.status.is_success() {
-            if request.is_search() {
-                gateway.speed.note_search(asked.elapsed());
+            if request.is_search() || request.is_write() {
+                gateway.speed_for(request).note(asked.elapsed());
             }
             return Ok(body);
         }
@@ -272,6 +297,14 @@ impl Client {
 impl Request {
     fn is_search(&self) -> bool {
         self.path.ends_with("/search")
+    }
+
+    fn is_write(&self) -> bool {
+        self.path.ends_with("/write")
+    }
+
+    pub(crate) fn sending_time(&self) -> Duration {
+        Duration::from_millis((self.body.len() / SLOW_LINK_BYTES_PER_MS) as u64)
     }
 
     fn changes_state(&self) -> bool {
@@ -303,7 +336,8 @@ fn gateway(url: &str, tls: &rustls::ClientConfig, http1: bool) -> Result<Gateway
                 url: url.into(),
                 connections,
                 liveness: Liveness::default(),
-                speed: Speed::default(),
+                search_speed: Speed::default(),
+                write_speed: Speed::default(),
             })
         }
         _ => Err(Error::Options(format!("{url:?} is not a gateway's URL, such as http://127.0.0.1:7400"))),
