@@ -108,8 +108,11 @@ impl Audit {
 
     /// As [`Self::end`], but waits for an outcome that takes the events back, so that the log has it before the caller does.
     pub(crate) async fn end_save(self, outcome: String) {
-        let takes_back = !self.events.is_empty() && outcome.starts_with(NOT_SAVED);
-        self.end(outcome);
+        if self.events.is_empty() {
+            return;
+        }
+        let takes_back = outcome.starts_with(NOT_SAVED);
+        keeper::write(|| self.end(outcome)).await;
         if takes_back {
             keeper::await_logged().await;
         }

@@ -15,11 +15,17 @@ use tokio::{sync::oneshot, time::timeout};
 /// An act is refused if its events take longer to become safe. A busy disk may need seconds for a sync.
 pub const KEEPING_TIME: Duration = Duration::from_secs(10);
 
+/// An outcome that takes longer to be written is answered all the same.
+const WRITING_TIME: Duration = Duration::from_millis(250);
+
 /// The place where the process's log ends up.
 pub trait Keeper: Send + Sync {
     /// Calls `log`, and answers once the lines that it logged are safe. It hangs up if any may be lost, and does so without
     /// calling `log` if earlier lines have waited for [`KEEPING_TIME`].
     fn keep(&self, log: &mut dyn FnMut()) -> oneshot::Receiver<()>;
+
+    /// Calls `log`, and answers or hangs up once its lines would outlast the process. Neither method blocks the thread.
+    fn write(&self, log: &mut dyn FnMut()) -> oneshot::Receiver<()>;
 }
 
 /// A process has one, as it has one logger. A simulation has neither.
@@ -50,6 +56,14 @@ pub(super) async fn await_logged() {
     if let Some(keeper) = KEEPER.get() {
         _ = timeout(KEEPING_TIME, keeper.keep(&mut || {})).await;
     }
+}
+
+/// Calls `log`, and lets other tasks run while its lines are written.
+pub(super) async fn write(log: impl FnOnce()) {
+    let Some(keeper) = KEEPER.get() else { return log() };
+    let mut log = Some(log);
+    let written = keeper.write(&mut || log.take().into_iter().for_each(|log| log()));
+    _ = timeout(WRITING_TIME, written).await;
 }
 
 /// `run` must be random.

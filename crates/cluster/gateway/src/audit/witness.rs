@@ -7,7 +7,10 @@ use tidemark_log::LogClient;
 use tidemark_wire::seals::LastEvents;
 use tokio::time::{Instant, sleep};
 
-use super::{EventNumber, keeper::last_kept};
+use super::{
+    EventNumber,
+    keeper::{last_kept, write},
+};
 
 pub const HEAR_OF: &str = "hear of another gateway's event";
 const PAUSE: Duration = Duration::from_millis(500);
@@ -28,7 +31,7 @@ pub async fn witness(env: &Env, log: &LogClient) {
                 .map(|(run, (number, time))| format!("{}@{time}", EventNumber { run, number })),
         );
         if !news.is_empty() {
-            tracing::info!(target: "audit", subject = %news.join(" "), "{HEAR_OF}");
+            write(|| tracing::info!(target: "audit", subject = %news.join(" "), "{HEAR_OF}")).await;
         }
         sleep(PAUSE).await;
     }

@@ -69,16 +69,23 @@ impl Keeper for LogKeeper {
             return answer;
         }
         let lines_lost = self.queue.lines_lost();
-        log();
+        self.queue.queue(log);
         waiters.lock().push_back(Waiter { since: Instant::now(), lines_lost, kept });
         added.notify_one();
         answer
+    }
+
+    fn write(&self, log: &mut dyn FnMut()) -> oneshot::Receiver<()> {
+        self.queue.queue(log);
+        self.queue.when_written()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, io::Write};
+    use std::{fs, io::Write, sync::mpsc};
+
+    use tokio::sync::oneshot::error::TryRecvError;
 
     use super::*;
 
@@ -103,6 +110,35 @@ mod tests {
                 });
             }
         });
+    }
+
+    /// Takes a line for each token that it is sent.
+    struct Turnstile(mpsc::Receiver<()>);
+
+    impl Write for Turnstile {
+        fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+            self.0.recv().map(|()| line.len()).map_err(|_| io::ErrorKind::BrokenPipe.into())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_slow_log_holds_up_the_change_and_not_the_thread() {
+        let (tokens, turnstile) = mpsc::channel();
+        let queue = LogQueue::start(Turnstile(turnstile), 1 << 20).unwrap();
+        let keeper = LogKeeper::start(queue, || Ok(())).unwrap();
+        let mut log = || (&*keeper.queue).write_all(b"line\n").unwrap();
+        // A thread that had waited for either line would have found the output stuck, and nobody would wait any more.
+        let (mut kept, mut written) = (keeper.keep(&mut log), keeper.write(&mut log));
+        assert_eq!(
+            [kept.try_recv(), written.try_recv()],
+            [Err(TryRecvError::Empty), Err(TryRecvError::Empty)]
+        );
+        (0..2).for_each(|_| tokens.send(()).unwrap());
+        assert!(kept.blocking_recv().is_ok() && written.blocking_recv().is_ok());
     }
 
     #[test]

@@ -2,8 +2,12 @@
 //!
 //! One thread writes. Whoever logs a line waits until it is written, so a node that is killed has logged all that it
 //! did. But once the output is stuck, nobody waits: lines queue until it has caught up.
+//!
+//! That wait stops a thread until another has had a core, which takes milliseconds on a busy machine. A gateway logs twice for
+//! each batch with deletes, on the thread that serves all its requests. So those lines are [waited for by their task](LogQueue::queue).
 
 use std::{
+    cell::Cell,
     collections::VecDeque,
     io::{self, Write},
     sync::Arc,
@@ -12,12 +16,15 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
 
 /// About a million deletes' audit events. Further lines are dropped and counted.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The output counts as stuck if a line takes longer.
 const PATIENCE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+thread_local!(static ONLY_QUEUES: Cell<bool> = const { Cell::new(false) });
 
 pub struct LogQueue {
     state: Mutex<State>,
@@ -37,6 +44,8 @@ struct State {
     /// All that were dropped, or that nobody will read.
     lines_lost: u64,
     is_stuck: bool,
+    /// Whom to tell once so many lines are written, in that order. Bounded by the lines.
+    listeners: VecDeque<(u64, oneshot::Sender<()>)>,
 }
 
 impl LogQueue {
@@ -65,6 +74,23 @@ impl LogQueue {
         self.written.wait_while(&mut state, |state| state.lines_written < queued);
     }
 
+    /// Calls `log`, whose lines don't stop this thread.
+    pub fn queue(&self, log: impl FnOnce()) {
+        ONLY_QUEUES.set(true);
+        log();
+        ONLY_QUEUES.set(false);
+    }
+
+    /// Ends once every line that is queued now has been written, or at once if the output is stuck.
+    pub fn when_written(&self) -> oneshot::Receiver<()> {
+        let ((listener, written), mut state) = (oneshot::channel(), self.state.lock());
+        let queued = state.lines_queued;
+        if !state.is_stuck && state.lines_written < queued {
+            state.listeners.push_back((queued, listener));
+        }
+        written
+    }
+
     fn push(&self, line: &[u8]) {
         let mut state = self.state.lock();
         if state.bytes + line.len() > self.max_bytes {
@@ -76,6 +102,9 @@ impl LogQueue {
         state.bytes += line.len();
         state.lines_queued += 1;
         self.queued.notify_one();
+        if ONLY_QUEUES.get() {
+            return;
+        }
         let number = state.lines_queued;
         let must_wait = |state: &mut State| !state.is_stuck && state.lines_written < number;
         if self.written.wait_while_for(&mut state, must_wait, PATIENCE).timed_out() {
@@ -96,6 +125,9 @@ impl LogQueue {
             state.lines_written += 1;
             state.lines_lost += u64::from(!is_written);
             self.written.notify_all();
+            let written = state.lines_written;
+            let told = state.listeners.partition_point(|(lines, _)| *lines <= written);
+            state.listeners.drain(..told).for_each(|(_, listener)| _ = listener.send(()));
             if !state.lines.is_empty() {
                 continue;
             }
