@@ -272,7 +272,7 @@ pub(crate) struct Greeting {
     pub claims: Known,
     /// How long ago it was in touch with a gateway, if that was lately.
     pub gateway_contact: Option<Duration>,
-    /// How long a majority takes to answer it, if it is fit to lead.
+    /// How long a majority takes to answer it, with the time that it loses in waking, if it is fit to lead.
     pub majority_round_trip: Option<Duration>,
 }
 

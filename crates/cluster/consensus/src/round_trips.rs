@@ -1,8 +1,11 @@
-//! How long each voter needs to reach a majority, so that a leader whose links are slow gives way to a quicker voter.
+//! How long each voter needs to reach a majority, so that a leader whose links or cores are slow gives way to a quicker voter.
 //!
 //! Raft keeps a leader for as long as it is heard in time, but every write pays several of its round trips. Each voter
 //! times its greetings, and tells the others how long a majority takes to answer it. Only the quickest of the last few
 //! greetings counts: a busy machine or a lost packet makes some of them late, and a slow link makes all of them late.
+//!
+//! A machine that is short of cores, as when its host takes them, still has quick greetings: it sends them only while it runs.
+//! But it is late whenever it must wake. So each voter also times its own timers, and adds what they say a write would lose.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -20,6 +23,13 @@ const MEMORY: Duration = Duration::from_secs(3);
 const LEAST_FACTOR: u32 = 2;
 const LEAST_GAIN: Duration = Duration::from_millis(50);
 
+/// A write wakes its leader about this often, counting the tick that it waits behind.
+const WAKES_PER_WRITE: u32 = 8;
+/// The timers that count: eight seconds of them. Fewer would leave two machines that are alike too far apart by chance.
+const WAKES_REMEMBERED: usize = 32;
+/// A timer that is later counts as this late, so that it takes several pauses to cost the lead, however long they are.
+const LATEST_WAKE: Duration = Duration::from_millis(50);
+
 struct Greeted {
     answered: Instant,
     round_trip: Duration,
@@ -27,13 +37,24 @@ struct Greeted {
     its_majority: Option<Duration>,
 }
 
-/// The recent greetings of each other voter, oldest first.
 #[derive(Default)]
-pub(crate) struct RoundTrips(Mutex<BTreeMap<Address, VecDeque<Greeted>>>);
+pub(crate) struct RoundTrips {
+    /// The recent ones of each other voter, oldest first.
+    greetings: Mutex<BTreeMap<Address, VecDeque<Greeted>>>,
+    /// How late this node's last timers were, newest first.
+    wakes: Mutex<VecDeque<Duration>>,
+}
 
 impl RoundTrips {
+    /// This node has woken for a timer that was `due`.
+    pub fn note_wake(&self, due: Instant) {
+        let mut wakes = self.wakes.lock();
+        wakes.truncate(WAKES_REMEMBERED - 1);
+        wakes.push_front(due.elapsed().min(LATEST_WAKE));
+    }
+
     pub fn note(&self, voter: &Address, asked: Instant, its_majority: Option<Duration>) {
-        let mut voters = self.0.lock();
+        let mut voters = self.greetings.lock();
         voters.retain(|_, greetings| {
             greetings.retain(|greeted| greeted.answered.elapsed() < MEMORY);
             !greetings.is_empty()
@@ -44,18 +65,19 @@ impl RoundTrips {
 
     /// The round trip to one voter, if it has answered lately.
     pub fn to(&self, voter: &Address) -> Option<Duration> {
-        let all = self.0.lock();
+        let all = self.greetings.lock();
         let recent = all.get(voter)?.iter().filter(|greeted| greeted.answered.elapsed() < MEMORY);
         recent.map(|greeted| greeted.round_trip).min()
     }
 
-    /// The round trip within which a majority of `voters` answers `me`, if one has lately.
+    /// The round trip within which a majority of `voters` answers `me`, if one has lately, and the time that `me` loses in waking.
     pub fn to_majority(&self, voters: &BTreeSet<Address>, me: &Address) -> Option<Duration> {
         let mut times = Vec::from_iter(
             voters.iter().filter_map(|it| if it == me { Some(Duration::ZERO) } else { self.to(it) }),
         );
         times.sort_unstable();
-        times.get(voters.len() / 2).copied()
+        let lateness = self.wakes.lock().iter().sum::<Duration>() / WAKES_REMEMBERED as u32;
+        Some(*times.get(voters.len() / 2)? + lateness * WAKES_PER_WRITE)
     }
 
     /// Those of `voters` that have reached a majority far sooner than `me` does, in all their recent greetings.
@@ -66,7 +88,7 @@ impl RoundTrips {
                 .its_majority
                 .is_some_and(|its| its.saturating_mul(LEAST_FACTOR) < own.saturating_sub(LEAST_GAIN))
         };
-        let all = self.0.lock();
+        let all = self.greetings.lock();
         let quicker = all.iter().filter(|(voter, greetings)| {
             let is_heard = greetings.back().is_some_and(|last| last.answered.elapsed() < MEMORY);
             voters.contains(*voter) && is_heard && greetings.iter().all(is_quick)

@@ -217,12 +217,14 @@ impl Voter {
 
     /// Compares clocks and claims with the other voters, which also shows them that they can be called.
     async fn greet_voters(self) {
-        let Host { env, me, .. } = &self.0.host;
+        let Host { env, me, round_trips, .. } = &self.0.host;
         loop {
             for voter in self.voters().into_iter().filter(|voter| voter != me) {
                 env.spawn(self.clone().greet(voter));
             }
-            tokio::time::sleep(clock::INTERVAL).await;
+            let due = Instant::now() + clock::INTERVAL;
+            tokio::time::sleep_until(due).await;
+            round_trips.note_wake(due);
         }
     }
 

@@ -260,7 +260,7 @@ impl Replica {
                 self.stand_aside(raft, |_| true).await;
             } else if slow_rounds >= SLOW_ROUNDS {
                 slow_rounds = 0;
-                tracing::warn!(group = %self.group, "this node's links are slow, so it hands over the lead");
+                tracing::warn!(group = %self.group, "this node's links or cores are slow, so it hands over the lead");
                 self.stand_aside(raft, |voter| quicker.contains(voter)).await;
             } else if let Ok(last_asked) = self.changing_voters.try_lock()
                 && let roster = self.roster()

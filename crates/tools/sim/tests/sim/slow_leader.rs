@@ -1,10 +1,11 @@
-//! A leader whose links are slow hands over, and one that is no slower than the others stays.
+//! A leader whose links or cores are slow hands over, and one that is no slower than the others stays.
 
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::PerIndex;
-use tidemark_sim::{Client, Shape};
-use tidemark_wire::map::Role;
+use tidemark_sim::{Client, Cluster, Shape};
+use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
 use crate::support::*;
@@ -59,4 +60,58 @@ async fn a_leader_that_is_slow_only_in_spells_stays() {
     let before = leaders(&client).await;
     let alternate = |second| cluster.bed.network.set_extra_delay(&before.keyword, SLOW * (second % 2));
     assert_leaders_stay(&client, &before, alternate).await;
+}
+
+/// Stops the node for two thirds of the time, for up to 60 ms at once, as a host does that has other work.
+fn steal_cores(cluster: &Cluster, node: &Address, seed: u64) {
+    let (speed, mut random) = (cluster.bed.speed(node), StdRng::seed_from_u64(seed));
+    tokio::spawn(async move {
+        loop {
+            speed.pause();
+            sleep(Duration::from_millis(random.random_range(1..60))).await;
+            speed.resume();
+            sleep(Duration::from_millis(random.random_range(1..30))).await;
+        }
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_short_of_cores_hands_over_for_good() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let slow = leaders(&client).await.keyword;
+    steal_cores(&cluster, &slow.as_str().into(), 0);
+    let (began, mut longest, mut number) = (Instant::now(), Duration::ZERO, 0);
+    while began.elapsed() < seconds(12) {
+        let sent = Instant::now();
+        delete(&client, number).await.unwrap();
+        (longest, number) = (longest.max(sent.elapsed()), number + 1);
+    }
+    assert!(longest < 2 * SLOW, "a write took {longest:?}");
+    let heirs = leaders(&client).await;
+    assert!(heirs.values().all(|heir| *heir != slow));
+    assert_leaders_stay(&client, &heirs, |_| {}).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_stay_while_all_are_short_of_cores() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let before = leaders(&client).await;
+    (0..).zip(cluster.with_role(Role::Log)).for_each(|(seed, log)| steal_cores(&cluster, &log, seed));
+    for _ in 0..4 {
+        assert_leaders_stay(&client, &before, |_| {}).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_paused_now_and_then_stays() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let before = leaders(&client).await;
+    let speed = cluster.bed.speed(&before.keyword);
+    for _ in 0..10 {
+        speed.pause();
+        sleep(SLOW).await;
+        speed.resume();
+        sleep(seconds(3)).await;
+        assert_eq!(leaders(&client).await, before);
+    }
 }
