@@ -22,7 +22,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{FallocateFlags, fallocate},
+    fs::{FallocateFlags, fallocate, fstat},
     io::Errno,
 };
 use tidemark_core::short_hash;
@@ -131,9 +131,14 @@ pub fn replace_stderr(file: &File) -> io::Result<()> {
     Ok(rustix::io::dup2(file, &mut stderr)?)
 }
 
-/// Fails only for lack of room. The reserve moves in whole steps, so most calls allocate nothing.
+/// Fails only for lack of room. The reserve moves in whole steps, so most calls find it there.
 pub fn reserve(log: impl AsFd, size: u64) -> io::Result<()> {
-    match fallocate(log, FallocateFlags::KEEP_SIZE, size / RESERVE_BYTES * RESERVE_BYTES, 2 * RESERVE_BYTES) {
+    let start = size / RESERVE_BYTES * RESERVE_BYTES;
+    // Asking again would go through all its pages, or change the inode and so make the next sync dearer.
+    if fstat(&log).is_ok_and(|it| it.st_blocks as u64 * 512 >= start + 2 * RESERVE_BYTES) {
+        return Ok(());
+    }
+    match fallocate(log, FallocateFlags::KEEP_SIZE, start, 2 * RESERVE_BYTES) {
         Err(error @ (Errno::NOSPC | Errno::DQUOT)) => Err(error.into()),
         _ => Ok(()),
     }
