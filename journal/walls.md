@@ -55,7 +55,10 @@ ten pairs of runs side by side had means of 535 and 527 µs, with a spread of 48
 ## What still shows
 
 The contract leaves BM25's statistics to the cluster. They tell more than I first wrote in the guide: the legal ranking weighs a passage by the rarity of all the query's words, so a score
-shows whether *any* filing has a word. The twin test met them too, in one of its first 28 histories: other titles were the `similar_name`s. Statistics for each wall would take a tally for each.
+shows whether *any* filing has a word. Statistics for each wall would take a tally for each.
+
+The twin test met them too, in one of its first 28 histories: other titles were the `similar_name`s. It then ignored that reason, and all scores and orders, so nobody knew whether the statistics were the only cause.
+Now the twin has a sealed decoy with the words of each walled text, which gives it the same statistics and nothing else. Scores, orders and `similar_name` then agree to the bit. So a name's weights show no more than scores do.
 
 Thinking through receipts found two leaks that no hit's fields cover. A receipt of `like` or `cites` names its filing, and its hits describe that. And `left_out` counts the issuer's filings.
 A receipt now has a mark of its wall, and both are withheld behind any other.
@@ -68,11 +71,45 @@ four searches gave back a walled revision's whole vector.
 | Also test the newest text | It differs between replicas, so pages would not repeat |
 | Refuse an `at` whose commits are far apart | An honest view from just after an outage could not be repeated |
 | Always require one revision | Every edit would make its filing vanish for a moment |
-| Require it if the view's commits are over 15 s apart | Chosen. It follows from the commits alone. The vectors from around a move can still show, unless the move deletes the old revision |
+| Require it if the view's commits are over 15 s apart | Chosen at first. It follows from the commits alone. The vectors from around a move can still show, unless the move deletes the old revision |
 
 A second model confirmed the case of a correction, at any distance. A shard forgets when a row was born, so in such a view the older row must now still stand at the view's seals.
 Those are the same on every replica. Testing the wall at the seals too would miss a filing that leaves the wall, and a cursor's seals may have no rows left.
 The price is that a walled caller who repeats a view from an outage loses the filings that have changed since.
+
+## Which vectors a text vouches for
+
+The 15 s rule left two bugs. A caller could pick commits 14 s apart, and an honest view from an outage lost filings as they changed. The second came from asking what happened *after* the view.
+So the new rule may use only the view's own rows and commits.
+
+| Option | Verdict |
+| --- | --- |
+| Test the text of the vectors' own revision | If the vectors are ahead, it has not come. If they lag, a merge drops it a minute later, and a hold would lose the filing. Only `read` does this, since it names no keyword commit |
+| Keep in each row since which revision its fields are the same | Every edit would pay for a comparison, a skipped revision is still unknown, and most edits change a date |
+| Require one revision, and hide the filing otherwise | A stalled encoder would silently hide every edited filing |
+| Require one revision, and count the filing in `left_out` otherwise | Chosen. It is what a twin that never had the other revision says. An edit in transit is now left out behind a wall, which I had rejected before. No rule can show it: vectors that come first look the same whether or not their text will be walled |
+
+That leaves corrections, which keep their revision. The cluster can't know which draft a vector was made from.
+
+| Option | Verdict |
+| --- | --- |
+| Hide a pair if one half has been replaced since | The old rule's second bug |
+| Count each index's corrections, and require equal counts | A new model's vectors, or a mended typo, would hide a filing for good. And two unrelated corrections make the counts equal again |
+| Let a walled caller name only commits that were the newest together | Nobody knows that of a hold, and an admin's holds are not such |
+| Keep the time of a row's correction, and hide a pair if that is after the other half's commit | Chosen. It takes 10 bytes for a corrected row, and nothing for others. A patch is no correction, since its vectors are of the same text |
+
+My first draft applied that test to lists too. But time alone ends it, so a saved search would have missed a filing that came back without being new. It now binds only what scores or reads vectors.
+Such a search leaves a corrected filing out until the other indexes commit again, within 250 ms.
+
+**What has no fix.** Take a draft that passes, and then new vectors of its revision. They may be the same text under a new model, or the first half of a correction into a walled matter. The messages are the same,
+so a rule that shows the first shows the second, until the text comes. The same goes for a text that is corrected out of the wall before its vectors are, which looks like a mended typo.
+And a revision's first vectors are taken for those of all its drafts. Dating them too would hide each new filing from the very session that wrote it. A move that takes a new revision has none of these.
+
+Following the vectors found three more bugs:
+
+- A colleague's receipt showed the number and scores of a walled revision's vectors, beside a text that passed. Such a hit is now withheld.
+- A receipt of `like` or `cites` tested today's fields of its filing. Once that left the wall, the hits described its walled text. The receipt now keeps the fields.
+- Where token scores take a round of their own, the gather did not know that any would follow. So blank token vectors were not left out, for any caller, and a shard that was short of memory changed the answer.
 
 ## The record of reads
 

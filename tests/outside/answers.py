@@ -73,7 +73,8 @@ class View:
         if meaning.condition is not None:
             matching &= meaning.condition[places["keyword"]]
         is_level = np.maximum.reduce(list(self.held.values())) == self.lowest
-        wanted = matching & is_level if request.get("same_revision") else matching
+        needs_level = request.get("same_revision") or walled.is_walled(self.record)
+        wanted = matching & is_level if needs_level else matching
         present = wanted & (self.lowest > self.deleted)
         sure = present & (self.lowest > self.seals.may)
         possible = present & (self.lowest > self.seals.must) & ~self.seals.ruled
@@ -91,6 +92,7 @@ class View:
             yield from matches.order(request, self.answer)
         if news or "sort" in request:
             return
+        sure = sure & ~walled.may_be_unscored(self.seals.model, self.record, self.states)
         if "text" not in request and len(self.answer["hits"]) < request["candidates"]:
             shown = [number(hit["id"]) for hit in self.answer["hits"]]
             for doc in np.flatnonzero(sure & (self.seals.ever > self.seals.may_delete)).tolist():
@@ -119,8 +121,6 @@ class View:
         passing = np.ones(len(places), bool)
         if walled.is_walled(self.record):
             passing &= walled.passing(pool, self.record["key"], places)
-            for held in self.held.values() if walled.is_far_apart(self.answer) else ():
-                passing &= (held == 0) | (held == self.held["keyword"])
         if "court" in tests:
             passing &= np.isin(pool.courts, [int(court[1:]) for court in tests["court"]])[places]
         if "year" in tests:
@@ -164,7 +164,9 @@ class View:
         best = np.flatnonzero((scores > floor) & self.seals.surely_public(self.states["keyword"]))
         for index, other in (("token", "dense"), ("dense", "token")):
             own, newest = self.held[index][best], self.held["keyword"][best]
-            if self.request.get("same_revision"):
+            if walled.is_walled(self.record):
+                awaited = best[(own != newest) & (self.held[other][best] == newest)]
+            elif self.request.get("same_revision"):
                 awaited = best[(own < newest) & (self.held[other][best] == newest)]
             else:
                 awaited = best[(own == 0) & (self.held[other][best] > 0)]

@@ -2,17 +2,18 @@
 
 A document's court and year change with each version, so documents cross these walls all the time.
 Searches are judged as any other, with the wall as a further filter.
+Vectors count only beside their own revision's text.
 """
 
 import random
 from collections.abc import Iterator
 
-from corpus import DRAFTS, INDEXES, Flags, Json, Pool, number
-from model import Model, Verdict, seconds
+import numpy as np
+from corpus import DRAFTS, INDEXES, LAST_DRAFT, Flags, Json, Pool, number
+from model import Model, State, Verdict, seconds
 from run import Run, numbers
 
 HIDDEN_COURT, FIRST_YEAR = 3, 2010
-FAR_APART_SECONDS = 15
 # The first hides a few documents, and the second most.
 WALLS = {"wal": {"$not": {"court": f"c{HIDDEN_COURT}"}}, "wes": {"year": {"gte": FIRST_YEAR}}}
 
@@ -26,16 +27,26 @@ def passing(pool: Pool, key: str, places: Json) -> Flags:
     return passes
 
 
-def is_far_apart(answer: Json) -> bool:
-    """Then a text vouches only for vectors of its own revision."""
-    times = {index: seconds(stage["commit_time"]) for index, stage in answer["stages"].items()}
-    return any(abs(time - times["keyword"]) > FAR_APART_SECONDS for time in times.values())
+def may_be_unscored(model: Model, record: Json, states: dict[str, State]) -> Flags:
+    """The documents that may have been corrected after one of a search's commits, if it scores vectors."""
+    flags = np.zeros(model.documents, bool)
+    if is_walled(record) and {"vector", "tokens"} & record["request"].keys():
+        oldest = min(seconds(stage["commit_time"]) for stage in record["answer"]["stages"].values())
+        for index, state in states.items():
+            by_then = model.dated[index].through(oldest).versions
+            flags |= (state.versions % DRAFTS > 0) & (state.versions > by_then)
+    return flags
 
 
 def may_hide(pool: Pool, model: Model, record: Json, doc: int) -> bool:
-    """False if every index had just one revision during a read or a get, and its one text passes."""
+    """False if every index had just one revision during a read or a get, and its one text passes.
+
+    A read of vectors reports no keyword commit, so any correction may have come after that.
+    """
     if not is_walled(record):
         return False
+    if record.get("index") in ("dense", "token") and model.sent.through(record["end"]).versions[doc] % DRAFTS:
+        return True
     session = numbers(record["request"]["session"])
     saved = {index: model.saved[index].through(session[index]) for index in INDEXES}
     text = int(saved["keyword"].versions[doc])
@@ -48,7 +59,7 @@ def may_hide(pool: Pool, model: Model, record: Json, doc: int) -> bool:
 def hides(record: Json, hit: Json) -> bool:
     fields = hit["fields"]
     hidden = {"wal": fields["court"] == f"c{HIDDEN_COURT}", "wes": fields["year"] < FIRST_YEAR}
-    return bool(hidden.get(record.get("key"), False))
+    return is_walled(record) and (hidden[record["key"]] or len(set(hit["revisions"].values())) > 1)
 
 
 def work(run: Run, key: str, think: float) -> None:
@@ -80,3 +91,6 @@ def read(pool: Pool, model: Model, record: Json) -> Iterator[Verdict]:
             texts = range(shown, shown + 1)
         if not any(passing(pool, record["key"], pool.place(doc, version)) for version in texts):
             yield "walls.read", (revision, deleted, draft) == (0, 0, None), (doc, revision)
+        own = range(revision * DRAFTS, revision * DRAFTS + LAST_DRAFT + 1)
+        if revision and not any(passing(pool, record["key"], pool.place(doc, version)) for version in own):
+            yield "walls.read", False, (doc, revision)

@@ -141,10 +141,20 @@ pub fn digest_of(content: &[u8]) -> Result<Digest, Damaged> {
 
 /// Whether two contents have the same text and fields. Their bytes also depend on the level and the program that packed them.
 pub fn is_same(one: &[u8], other: &[u8]) -> bool {
+    has_same_text(one, other, |fields, other_fields| fields == other_fields)
+}
+
+/// Whether they have the same text, and other fields.
+pub fn is_patch(one: &[u8], other: &[u8]) -> bool {
+    has_same_text(one, other, |fields, other_fields| fields != other_fields)
+}
+
+fn has_same_text(one: &[u8], other: &[u8], fields_suit: fn(&str, &str) -> bool) -> bool {
     let (Ok((fields, frame)), Ok((other_fields, other_frame))) = (split(one), split(other)) else {
         return false;
     };
-    fields == other_fields && (frame == other_frame || decompress(frame) == decompress(other_frame))
+    fields_suit(fields, other_fields)
+        && (frame == other_frame || decompress(frame) == decompress(other_frame))
 }
 
 /// The fields and the compressed text.

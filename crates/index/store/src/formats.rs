@@ -33,6 +33,11 @@ pub trait IndexFormat: Keyed {
 
     /// Whether a client would read the same of two puts' contents.
     fn is_same(one: &[u8], other: &[u8]) -> bool;
+
+    /// Whether two puts' contents differ in their fields, and in nothing else.
+    fn is_patch(_one: &[u8], _other: &[u8]) -> bool {
+        false
+    }
 }
 
 /// Postings and field columns, in one row order.
@@ -144,6 +149,10 @@ impl IndexFormat for KeywordFormat {
 
     fn is_same(one: &[u8], other: &[u8]) -> bool {
         tidemark_keyword::is_same(one, other)
+    }
+
+    fn is_patch(one: &[u8], other: &[u8]) -> bool {
+        tidemark_keyword::is_patch(one, other)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{
     segment::{Location, Segment},
     store::with_index,
     table::{Document, Ordinal, Version},
-    view::{Halt, Pinned, Reader, are_far_apart, check, is_older_replaced},
+    view::{Halt, Pinned, Reader, Screen, are_in_step, check, texts_of},
 };
 
 /// A read ends with the document that takes its content past this. The caller asks again for the rest.
@@ -60,7 +60,7 @@ impl Found<'_> {
             id: self.segment.catalog.id(self.row).into(),
             revisions: self.versions.map(|version| version.revision),
             stamp,
-            first_stamp: PutStamp(stamp.0.saturating_sub(self.segment.first_put(self.row).stamp_rise)),
+            first_stamp: PutStamp(stamp.0.saturating_sub(self.segment.catalog.written.stamp_rise(self.row))),
             fields: self.segment.format.text.fields(self.row),
             snippet,
             packed_text: None,
@@ -81,7 +81,9 @@ impl Reader<'_> {
             let describe = |version: &Version| (version.born(), version.put_version());
             let versions = table.lock(ordinal?).unsealed(&self.view).map(|version| version.map(describe));
             let versions = PerIndex::try_from_fn(|index| versions[index].ok_or(())).ok()?;
-            (!self.is_walled(ordinal?, Some(versions.keyword.0))).then_some((ordinal?, versions))
+            let is_shown = !self.is_walled(ordinal?, Some(versions.keyword.0))
+                && self.is_vouched_for(versions.map(|it| it.1.revision));
+            is_shown.then_some((ordinal?, versions))
         };
         let eligible = Vec::from_iter(ordinals.into_iter().map(eligible));
         let rows = eligible.iter().flatten().map(|(ordinal, versions)| (*ordinal, versions.keyword.0));
@@ -286,23 +288,13 @@ impl Scoped<'_> {
             Ok::<_, ReadError>((self.screen(wall, &keyword.snapshot.segments)?, keyword))
         };
         let screened = self.scope.wall().map(screened).transpose()?;
-        // A vector has no fields, so it passes only if the keyword row does.
         let is_walled = |key: DocKey| {
             let Some((screen, keyword)) = &screened else { return false };
             let ordinal = self.documents.table.find_all([key].into_iter())[0];
             ordinal.zip(seals).is_none_or(|(ordinal, seals)| {
                 let mut view = View { at: Commits { keyword: text_at, ..seals }, seals };
                 view.at[F::INDEX] = request.at;
-                let describe = |version: &Version| (version.born(), version.revision());
-                let held = self.documents.table.lock(ordinal).unsealed(&view).map(|it| it.map(describe));
-                let (born, revision) = held.keyword.unzip();
-                let is_replaced = || {
-                    let document = self.documents.table.lock(ordinal);
-                    is_older_replaced(&document, &view, keyword.stamp, (F::INDEX, pinned.stamp))
-                };
-                screen.hides(&keyword.snapshot.segments, ordinal, born)
-                    || are_far_apart(keyword.stamp, pinned.stamp)
-                        && (held[F::INDEX].map(|it| it.1) != revision || is_replaced())
+                !self.passes(ordinal, &view, (screen, keyword), &pinned)
             })
         };
         let mut bytes = 0;
@@ -329,6 +321,39 @@ impl Scoped<'_> {
         }
         check_seals()?;
         Ok(ReadReply { stamp: pinned.stamp, documents: documents? })
+    }
+
+    /// Whether a read may tell a walled caller what `pinned` has of a document.
+    ///
+    /// A read names no keyword commit, so its text may be far newer than its vectors. That text must pass. But the vectors are
+    /// judged by the last text that can vouch for them, of those that a readable commit still has.
+    fn passes<F: IndexFormat>(
+        &self,
+        ordinal: Ordinal,
+        view: &View,
+        (screen, keyword): (&Screen, &Pinned<KeywordFormat>),
+        pinned: &Pinned<F>,
+    ) -> bool {
+        let hides = |born| screen.hides(&keyword.snapshot.segments, ordinal, born);
+        let lock = || self.documents.table.lock(ordinal);
+        let newest = lock().unsealed(view).keyword.map(Version::born);
+        if hides(newest) {
+            return false;
+        }
+        let own = lock().held(F::INDEX, view.at[F::INDEX]).map(|it| (it.revision(), it.born()));
+        let Some((revision, born)) = own.filter(|_| F::INDEX != Index::Keyword) else { return true };
+        let is_vouched_for = || {
+            let snapshot = self.keyword.snapshot();
+            let candidates = texts_of(&lock(), revision, view.at.keyword, &snapshot.retention);
+            for (commit, text) in candidates {
+                if are_in_step(ordinal, (&Pinned::new(&self.keyword, commit).ok()?, text), (pinned, born)) {
+                    return Some(!hides(Some(text)));
+                }
+            }
+            Some(false)
+        };
+        // A commit may expire meanwhile, and a hold then have its text at an earlier one.
+        is_vouched_for().or_else(is_vouched_for).unwrap_or(false)
     }
 
     fn read_one<F: IndexFormat>(

@@ -7,7 +7,10 @@ use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, SectionWriter, Sections};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::{CommitList, identities::Identities, versions::VersionSections, written::WrittenSections};
+use super::{
+    CommitList, corrections::Corrections, identities::Identities, versions::VersionSections,
+    written::WrittenSections,
+};
 use crate::{
     table::{Version, packed::PackedCommit},
     tombstones::{Carried, TombstoneSection},
@@ -48,6 +51,7 @@ pub struct Catalog {
     pub identities: Identities,
     pub(super) versions: VersionSections,
     pub written: WrittenSections,
+    pub corrections: Corrections,
     pub tombstones: TombstoneSection,
     /// Only earlier releases made any.
     pub veils: CommitList<Veil>,
@@ -70,6 +74,7 @@ impl Catalog {
             identities: Identities::open(sections)?,
             versions: VersionSections::open(sections)?,
             written: WrittenSections::open(sections),
+            corrections: Corrections::open(sections)?,
             tombstones: TombstoneSection::open(sections)?,
             veils: CommitList::open(sections),
             facts: CommitList::open(sections),
@@ -111,7 +116,7 @@ impl Catalog {
 
     /// The mean over all rows.
     pub fn row_bytes(&self) -> u64 {
-        let versions = self.versions.bytes() + self.written.bytes();
+        let versions = self.versions.bytes() + self.written.bytes() + self.corrections.bytes();
         (self.identities.row_bytes() + versions / self.rows() as usize) as u64
     }
 }

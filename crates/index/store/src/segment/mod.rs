@@ -7,6 +7,7 @@ mod alive;
 mod catalog;
 mod columns;
 mod commit_list;
+mod corrections;
 mod gone;
 mod identities;
 mod locator;
@@ -228,7 +229,11 @@ impl<F> Segment<F> {
     }
 
     pub fn first_put(&self, row: u32) -> Written {
-        Written { commit: self.written(row), stamp_rise: self.catalog.written.stamp_rise(row) }
+        Written {
+            commit: self.written(row),
+            stamp_rise: self.catalog.written.stamp_rise(row),
+            corrected: self.catalog.corrections.time_of(row),
+        }
     }
 
     #[inline]
@@ -445,7 +450,7 @@ mod tests {
         let row = |(put, row)| NewRow {
             ordinal: Ordinal(row),
             version: &version,
-            written: Written { commit: stamp.commit, stamp_rise: 0 },
+            written: Written::in_commit(stamp.commit),
             put,
         };
         let span = Span { first: Commit(7), last: Commit(7) };

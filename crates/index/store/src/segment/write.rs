@@ -9,8 +9,8 @@ use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
 use super::{
-    Catalog, CommitList, Keyed, Segment, Span, Written, identities::Identities, versions::VersionSections,
-    written::WrittenSections,
+    Catalog, CommitList, Keyed, Segment, Span, Written, corrections::Corrections, identities::Identities,
+    versions::VersionSections, written::WrittenSections,
 };
 use crate::{
     retention::Retention,
@@ -59,6 +59,7 @@ pub fn build<F: Keyed>(
         Catalog::write_span(span, &mut out)?;
         VersionSections::write(ordered.clone().map(|row| row.version), &mut out)?;
         WrittenSections::write(ordered.clone().map(|row| (row.version.born(), row.written)), &mut out)?;
+        Corrections::write(ordered.clone().map(|row| row.written.corrected), &mut out)?;
         let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
         TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
         CommitList::write(facts, &mut out)?;
@@ -154,9 +155,14 @@ impl<'a, F: Keyed> Merge<'a, F> {
         if catalogs().any(|it| it.written.bytes() > 0) {
             let written = |&Origin { segment, row }: &Origin| {
                 let input = &self.inputs[segment as usize];
-                (input.born(row), input.first_put(row))
+                let stamp_rise = input.catalog.written.stamp_rise(row);
+                (input.born(row), Written { stamp_rise, ..Written::in_commit(input.written(row)) })
             };
             WrittenSections::write(self.origins.iter().map(written), &mut out)?;
+        }
+        if catalogs().any(|it| it.corrections.bytes() > 0) {
+            let time = |it: &Origin| self.inputs[it.segment as usize].catalog.corrections.time_of(it.row);
+            Corrections::write(self.origins.iter().map(time), &mut out)?;
         }
         let sections = catalogs().filter(|it| it.span.last > self.cooled).map(|it| it.tombstones.all());
         let is_kept = |it: &&StoredTombstone| {

@@ -1,12 +1,11 @@
 //! The put since which the index has held each row's revision and content, which is what a search with `since` goes by.
 //!
 //! For most rows that is their own. A row that the store moves to a new codebook, or that an earlier version split into words again, is born again, and keeps
-//!
 //! its writer's commit here. So does one that a writer puts again unchanged. Only a segment that has such a row has the sections.
 
 use std::io;
 
-use tidemark_core::Commit;
+use tidemark_core::{Commit, Timestamp};
 use tidemark_segment::{Paged, SectionWriter, Sections, undecodable};
 
 use super::columns;
@@ -20,6 +19,14 @@ pub struct Written {
     pub commit: Commit,
     /// How far a keyword row's stamp is above that put's.
     pub stamp_rise: u64,
+    /// If the row is [corrected](super::corrections): the time of the commit that last did so.
+    pub corrected: Option<Timestamp>,
+}
+
+impl Written {
+    pub fn in_commit(commit: Commit) -> Self {
+        Self { commit, stamp_rise: 0, corrected: None }
+    }
 }
 
 pub struct WrittenSections {

@@ -1,7 +1,7 @@
 //! The token stage.
 
 use foldhash::{HashMap, HashMapExt};
-use tidemark_core::Commit;
+use tidemark_core::{Commit, Index, PerIndex};
 use tidemark_requests::{ReadError, Rerank};
 use tidemark_vector::{MaxSim, Vectors};
 
@@ -47,8 +47,11 @@ impl Scoped<'_> {
         }
         self.with_trusted_view(request.view, true, |reader| {
             let table = &reader.documents.table;
+            let doubted = PerIndex { token: reader.doubts_corrections(Index::Token), ..PerIndex::default() };
             let version = |ordinal: Option<Ordinal>| {
-                let (ordinal, born) = (ordinal?, table.sight(ordinal?, &reader.view).born);
+                let ordinal = ordinal?;
+                let born =
+                    reader.vouched(ordinal, &table.sight(ordinal, &reader.view), &reader.view, doubted);
                 Some((ordinal, born.token?)).filter(|_| !reader.is_walled(ordinal, born.keyword))
             };
             let versions =

@@ -99,7 +99,7 @@ impl<'a> Eligibility<'a> {
 pub enum Verdict {
     /// The stage's own version is sealed.
     Sealed,
-    /// It is for another pass, is behind the caller's wall, or has no keyword row to test.
+    /// It is for another pass, is behind the caller's wall or not vouched for, or has no keyword row to test.
     Passed,
     Taken(Taken),
 }
@@ -177,7 +177,9 @@ impl<F: IndexFormat> Pass<'_, F> {
             return Verdict::Sealed;
         }
         let born = self.reader.usable(ordinal, &document, view, self.needs);
+        // Behind a wall, not even the score of vectors that are not vouched for may count.
         if self.kind.takes(&born)
+            && (born[F::INDEX].is_some() || self.reader.screen.is_none())
             && (!self.has_conditions || document.born.keyword.is_some())
             && !self.reader.is_walled(ordinal, document.born.keyword)
         {

@@ -12,6 +12,7 @@ mod needs;
 mod scarce;
 mod selection;
 mod since;
+mod vouching;
 mod walls;
 
 use std::sync::Arc;
@@ -25,7 +26,8 @@ use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
 use tidemark_requests::ReadError;
 use tidemark_segment::Stopped;
 use tidemark_vector::{DenseSegment, TokenSegment};
-pub use walls::{Screen, Screens, are_far_apart, is_older_replaced};
+pub use vouching::{are_in_step, texts_of};
+pub use walls::{Screen, Screens};
 
 use crate::{
     Scoped, Store,

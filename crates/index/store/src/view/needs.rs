@@ -7,7 +7,7 @@ use tidemark_core::{Commit, Index, PerIndex, View};
 use tidemark_requests::Gather;
 
 use super::{Reader, blanks::OrdinalBits};
-use crate::table::{Ordinal, Sighting, Version};
+use crate::table::{Ordinal, Sighting};
 
 #[derive(Clone, Copy, Default)]
 pub struct Needs {
@@ -17,12 +17,17 @@ pub struct Needs {
     pub real_tokens: bool,
     /// Has the documents that this may rule out.
     pub blanks: OrdinalBits,
+    /// The indexes whose vectors the search scores, and a correction may keep a text from [vouching](super::vouching) for.
+    pub doubted: PerIndex<bool>,
 }
 
 impl Reader<'_> {
     pub(super) fn needs(&self, request: &Gather) -> Needs {
         let blanks = request.tokens.as_ref().map(|_| self.token.blank_ordinals()).unwrap_or_default();
-        Needs { same_revision: request.same_revision, real_tokens: !blanks.is_empty(), blanks }
+        let is_scored =
+            PerIndex { keyword: false, dense: request.dense.is_some(), token: request.tokens.is_some() };
+        let doubted = PerIndex::from_fn(|index| is_scored[index] && self.doubts_corrections(index));
+        Needs { same_revision: request.same_revision, real_tokens: !blanks.is_empty(), blanks, doubted }
     }
 
     /// The births of those of a document's versions in `view` that will do.
@@ -34,14 +39,10 @@ impl Reader<'_> {
         view: &View,
         needs: Needs,
     ) -> PerIndex<Option<Commit>> {
-        let mut born = document.born;
-        if needs.same_revision && document.has_mixed_revisions {
-            let revisions = self
-                .documents
-                .table
-                .lock(ordinal)
-                .unsealed(view)
-                .map(|version| version.map(Version::revision));
+        let mut born = self.vouched(ordinal, document, view, needs.doubted);
+        // What a text vouches for has one revision, and no other may count behind a wall.
+        if needs.same_revision && document.has_mixed_revisions && self.screen.is_none() {
+            let revisions = self.revisions(ordinal, view);
             let newest = revisions.values().max().copied().flatten();
             born = PerIndex::from_fn(|index| born[index].filter(|_| revisions[index] == newest));
         }
@@ -53,7 +54,8 @@ impl Reader<'_> {
 
     /// Includes every document of which `index` has a version that will not do, or that a doubt hides.
     pub(super) fn maybe_unusable(&self, index: Index, needs: Needs) -> impl Iterator<Item = Ordinal> {
-        let revised = needs.same_revision.then(|| self.documents.table.unusual.revised.members());
+        let revised = (needs.same_revision || self.screen.is_some())
+            .then(|| self.documents.table.unusual.revised.members());
         let blank = (needs.real_tokens && index == Index::Token).then(|| {
             self.token
                 .held_rows(true)
@@ -63,6 +65,7 @@ impl Reader<'_> {
             .into_iter()
             .flatten()
             .chain(revised.into_iter().flatten())
+            .chain(needs.doubted[index].then(|| self.corrected_out_of_step(index)).into_iter().flatten())
             .chain(self.documents.table.unusual.doubted.members())
     }
 }

@@ -1,7 +1,7 @@
 //! The keyword rows of every eligible document that matches a search.
 //!
 //! The rows that are visible, pass the filter and match the text are found as bitmaps. Such a row's document is
-//! eligible unless the row is sealed, or another index lacks it, or under `same_revision` it has several
+//! eligible unless the row is sealed, or another index lacks it, or under `same_revision` or a wall it has several
 //! revisions. The table and the gaps name those *suspects*, and only they are looked up. If they are many, as when
 //! an index lags far behind, it is quicker to look up each match.
 //!
@@ -276,7 +276,8 @@ impl Reader<'_> {
     ) -> Vec<Option<Location>> {
         let table = &self.documents.table;
         let version = |ordinal| {
-            let born = table.sight(ordinal, &self.view).born;
+            let born =
+                self.vouched(ordinal, &table.sight(ordinal, &self.view), &self.view, PerIndex::default());
             let is_shown = born.values().all(Option::is_some) && !self.is_walled(ordinal, born.keyword);
             Some((ordinal, born.keyword?)).filter(|_| is_shown)
         };
@@ -297,10 +298,8 @@ impl Reader<'_> {
     /// Includes every ineligible document that the keyword index holds. Nothing, if there are more than `most`.
     fn suspects(&self, same_revision: bool, most: usize) -> Option<Vec<Ordinal>> {
         let unusual = &self.documents.table.unusual;
-        let revised = (same_revision || self.walls_mixed_revisions())
-            .then(|| unusual.revised.members())
-            .into_iter()
-            .flatten();
+        let revised =
+            (same_revision || self.screen.is_some()).then(|| unusual.revised.members()).into_iter().flatten();
         let sealed = unusual.sealed_at(self.view.at.keyword, most + 1);
         let mut suspects =
             Vec::from_iter(sealed.into_iter().chain(revised).chain(unusual.doubted.members()).take(most + 1));

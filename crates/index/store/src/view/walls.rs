@@ -2,8 +2,7 @@
 //!
 //! A row's fields never change, so a wall is put to each segment once, and the result is kept for the caller's later reads.
 //! To such a caller, a document is unknown unless the view has an unsealed keyword row of it that is not hidden.
-//! That row vouches for the document's vectors, and in a view whose commits are [far apart](are_far_apart), only for those of
-//! its own revision, and only until the older of the two [is replaced](is_older_replaced).
+//! That row may then [vouch](super::vouching) for the document's vectors.
 //!
 //! The stages meet documents by their ordinals, and finding a row takes two cache misses. So the ordinals of hidden rows
 //! are kept too, as **suspects**, and only those are looked up. Most walls hide little, and then cost a search one bit for
@@ -20,7 +19,7 @@ use std::{
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, CommitStamp, Condition, Filter, Index, View};
+use tidemark_core::{Commit, Condition, Filter};
 use tidemark_fields::Sought;
 use tidemark_requests::{Gather, ReadError, Wall};
 use tidemark_segment::{RowFilter, Stopped, verify_reads};
@@ -30,43 +29,15 @@ use crate::{
     Store,
     formats::KeywordFormat,
     segment::{self, Location, Segment},
-    table::{Document, Ordinal},
+    table::Ordinal,
 };
 
 /// A wall takes one to three bits a row, so this keeps over a hundred for a shard of three million filings.
 const KEPT_BYTES: usize = 128 << 20;
 const SAMPLED_ROWS: usize = 64;
 const MOSTLY: f32 = 0.7;
-/// Longer than one index usually lags behind another.
-const FAR_APART_MS: u64 = 15_000;
 
 type Segments = [Arc<Segment<KeywordFormat>>];
-
-/// A caller may name any commits that are kept. If an old text vouched for vectors of any age, one hold would show those of every
-/// revision that the filing has had since it went behind the wall.
-pub fn are_far_apart(text: CommitStamp, vectors: CommitStamp) -> bool {
-    text.time.0.abs_diff(vectors.time.0) > FAR_APART_MS
-}
-
-/// Whether the text's commit and those vectors' are far apart, and the older one's row has been replaced by the view's seals.
-/// A patch or a correction can cross a wall within one revision, so such a row may never have belonged with the newer one.
-pub fn is_older_replaced(
-    document: &Document,
-    view: &View,
-    text: CommitStamp,
-    (index, vectors): (Index, CommitStamp),
-) -> bool {
-    let older = if text.time < vectors.time { Index::Keyword } else { index };
-    let (Some(then), Some(now)) =
-        (document.held(older, view.at[older]), document.held(older, view.seals[older]))
-    else {
-        return false;
-    };
-    // A move to a new codebook bears the same vectors again.
-    let is_same =
-        then.born() == now.born() || older != Index::Keyword && then.put_version() == now.put_version();
-    are_far_apart(text, vectors) && !is_same
-}
 
 /// The screens that were used last.
 #[derive(Default)]
@@ -231,26 +202,9 @@ impl Reader<'_> {
     /// As [`Screen::hides`].
     #[inline]
     pub fn is_walled(&self, ordinal: Ordinal, born: Option<Commit>) -> bool {
-        self.screen.as_ref().is_some_and(|screen| {
-            screen.hides(&self.keyword.snapshot.segments, ordinal, born)
-                || self.walls_mixed_revisions() && self.is_mismatched(ordinal)
-        })
-    }
-
-    /// Whether the document's text can't vouch for its vectors, in a view whose commits are far apart.
-    #[cold]
-    fn is_mismatched(&self, ordinal: Ordinal) -> bool {
-        let table = &self.documents.table;
-        let is_replaced = |it| is_older_replaced(&table.lock(ordinal), &self.view, self.keyword.stamp, it);
-        let vectors = [(Index::Dense, self.dense.stamp), (Index::Token, self.token.stamp)];
-        table.sight(ordinal, &self.view).has_mixed_revisions
-            || table.unusual.revised.contains(ordinal) && vectors.into_iter().any(is_replaced)
-    }
-
-    #[inline]
-    pub(super) fn walls_mixed_revisions(&self) -> bool {
-        let vectors = [self.dense.stamp, self.token.stamp];
-        self.screen.is_some() && vectors.into_iter().any(|it| are_far_apart(self.keyword.stamp, it))
+        self.screen
+            .as_ref()
+            .is_some_and(|screen| screen.hides(&self.keyword.snapshot.segments, ordinal, born))
     }
 
     /// The same for a document that has yet to be looked up.

@@ -16,6 +16,7 @@ use crate::{
     Store,
     assignments::Assignments,
     index::{Snapshot, Step},
+    segment::Written,
     store::with_index,
     table::Table,
 };
@@ -27,12 +28,12 @@ const MOVE_PIECE_BYTES: usize = 128 << 10;
 #[derive(Default)]
 struct MovedRows {
     puts: Vec<Put>,
-    /// For each, the commit in which a writer put it.
-    written: Vec<Commit>,
+    /// For each, when a writer put it.
+    written: Vec<Written>,
 }
 
 impl MovedRows {
-    fn push(&mut self, put: Put, written: Commit) {
+    fn push(&mut self, put: Put, written: Written) {
         self.puts.push(put);
         self.written.push(written);
     }
@@ -140,7 +141,7 @@ fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moved: &Moved)
         let rows = marks.filter(|&(_, mark)| moved.contains(mark.lowest_key())).map(|(row, _)| row);
         for row in rows.filter(|&row| segment.is_visible(row, snapshot.applied.commit)) {
             let put = segment.put(row, table, snapshot.applied.commit);
-            found.push(put.expect("the newest commit is readable"), segment.written(row));
+            found.push(put.expect("the newest commit is readable"), segment.first_put(row));
         }
     }
     found

@@ -51,7 +51,7 @@ fn any_filter(random: &mut StdRng) -> Filter {
 }
 
 /// The next step of a move, or now and then another change of the codebook.
-fn directive(store: &Store, random: &mut StdRng) -> Option<Directive> {
+pub fn directive(store: &Store, random: &mut StdRng) -> Option<Directive> {
     let assignment = store.assignment().0;
     let generation = assignment.newest();
     if let Some(moved) = assignment.moved() {
@@ -74,7 +74,7 @@ fn directive(store: &Store, random: &mut StdRng) -> Option<Directive> {
     }
 }
 
-fn install(store: &Store, random: &mut StdRng) -> Directive {
+pub fn install(store: &Store, random: &mut StdRng) -> Directive {
     let mut sample = Sample::new(DENSE_DIMS);
     store.sample(3000, &mut sample);
     let generation = store.assignment().0.newest().retrained();

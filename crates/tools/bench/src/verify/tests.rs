@@ -186,6 +186,7 @@ impl Model {
             folded: None,
             forms: None,
             warnings: Vec::new(),
+            sources: Vec::new(),
             hits,
             stages,
             oldest_commit_time: Timestamp(0),

@@ -49,9 +49,9 @@ impl Attempt<'_> {
     pub async fn run_related(self) -> Result<SearchResponse, Failure> {
         let view = self.pin.view().await?;
         let mut plan = self.plan.clone();
-        let mut warning = None;
+        let (mut warning, mut sources) = (None, Vec::new());
         if let Some(key) = plan.like {
-            self.aim_at_likes(&mut plan, view, key).await?;
+            sources.push(self.aim_at_likes(&mut plan, view, key).await?);
         }
         if let Some(key) = plan.cites {
             let roles = roles_at(self.views, &self.pin).await?;
@@ -63,12 +63,13 @@ impl Attempt<'_> {
                 unreachable!("a shard answers for every key")
             };
             let fields = &filing.as_ref().ok_or_else(|| no_such_filing("cites"))?.fields;
+            sources.push(fields.to_string());
             let [values] = tidemark_fields::values_of(fields, [&roles.citation]);
             let citations =
                 Vec::from_iter(values.iter().flat_map(|value| citations_in(value)).take(MOST_CITATIONS + 1));
             check_at_most("the filing of `cites`", citations.len(), MOST_CITATIONS, "citations")?;
             let Some(citing) = Query::of_citations(&citations) else {
-                return self.uncitable(view, &roles).await;
+                return Ok(SearchResponse { sources, ..self.uncitable(view, &roles).await? });
             };
             warning = self.renew_if_changed(&mut plan, view, &roles, &citing).await?;
             aim_at_citing(&mut plan, &citations, citing);
@@ -81,7 +82,7 @@ impl Attempt<'_> {
         };
         response.cut_at = response.cut_at.and(Some(candidates));
         response.warnings.extend(warning);
-        Ok(response)
+        Ok(SearchResponse { sources, ..response })
     }
 
     async fn uncitable(&self, view: View, roles: &FieldRoles) -> Result<SearchResponse, Failure> {
@@ -139,9 +140,10 @@ impl Attempt<'_> {
         Ok(Some(Warning { code: WarningCode::UnknownSince, field: None, message: message.into() }))
     }
 
-    async fn aim_at_likes(&self, plan: &mut Plan, view: View, key: DocKey) -> Result<(), Failure> {
+    /// Returns the filing's fields.
+    async fn aim_at_likes(&self, plan: &mut Plan, view: View, key: DocKey) -> Result<String, Failure> {
         let (_, filing) = self.pin.get_document(view, Some(key), self.pin.gaps_wanted()).await?;
-        let (_, text) = filing.ok_or_else(|| no_such_filing("like"))?;
+        let (filing, text) = filing.ok_or_else(|| no_such_filing("like"))?;
         let query = Arc::new(self.telling_words(&text[..text.floor_char_boundary(READ_BYTES)]).await?);
         if !plan.keyword_only {
             let (dense, token) =
@@ -153,7 +155,7 @@ impl Attempt<'_> {
         plan.query = Some(query);
         // The filing itself takes no candidate's place.
         plan.candidates = (plan.candidates + 1).min(MAX_CANDIDATES as u32);
-        Ok(())
+        Ok(filing.fields.to_string())
     }
 
     /// The words that the text uses often, and few filings do.

@@ -64,6 +64,9 @@ pub struct Contents<Hits, Figures = Stages, Check = Findings> {
     /// The mark of the wall that its caller was behind.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wall: Option<u128>,
+    /// The fields that the filings of `like` and `cites` had, for a wall to test.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sources: Vec<String>,
     /// Only a check has these. Its `hits` are the filings that they name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub findings: Option<Check>,
@@ -122,7 +125,8 @@ impl Issuer {
         mut answer: SearchResponse,
         era: u64,
     ) -> Result<SearchResponse, ApiError> {
-        answer.receipt = Some(self.close(env, (&answer.hits, None), &mut answer.stages, era).await?);
+        let sources = std::mem::take(&mut answer.sources);
+        answer.receipt = Some(self.close(env, (&answer.hits, sources, None), &mut answer.stages, era).await?);
         answer.staleness_ms = answer.stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
         Ok(answer)
     }
@@ -137,7 +141,8 @@ impl Issuer {
     ) -> Result<CheckResponse, ApiError> {
         let findings =
             to_raw_value(&(&answer.citations, &answer.unchecked)).expect("an answer is plain data");
-        answer.receipt = Some(self.close(env, (cited, Some(findings)), &mut answer.stages, era).await?);
+        answer.receipt =
+            Some(self.close(env, (cited, Vec::new(), Some(findings)), &mut answer.stages, era).await?);
         answer.staleness_ms = answer.stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
         Ok(answer)
     }
@@ -146,7 +151,7 @@ impl Issuer {
     async fn close(
         self,
         env: &Env,
-        (hits, findings): (&[Hit], Option<Box<RawValue>>),
+        (hits, sources, findings): (&[Hit], Vec<String>, Option<Box<RawValue>>),
         stages: &mut Stages,
         era: u64,
     ) -> Result<String, ApiError> {
@@ -159,7 +164,7 @@ impl Issuer {
         let longest = stages.map(|stage| Stage { staleness_ms: u64::MAX, ..*stage });
         let end_bytes = ending(longest).len();
         let begin = move || {
-            let contents = Contents { request, hits, stamps, era, wall, findings, stages: () };
+            let contents = Contents { request, hits, stamps, era, wall, sources, findings, stages: () };
             let json = serde_json::to_vec(&contents).expect("an answer is plain data");
             Unfinished::new(json.strip_suffix(b"null}").expect("the stages come last"), end_bytes)
         };

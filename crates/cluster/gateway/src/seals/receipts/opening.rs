@@ -126,7 +126,7 @@ impl Gateway {
         let wanted = Wanted::within(READ_TIMEOUT);
         let turn = timeout_at(wanted.deadline, ring.openings.acquire()).await;
         let _turn = turn.map_err(|_| overloaded("too many receipts are being opened"))?;
-        let (Contents { request, hits, stamps, stages, era, wall, findings }, key) =
+        let (Contents { request, hits, stamps, stages, era, wall, sources: source_fields, findings }, key) =
             read(self.env(), ring, request.receipt, wanted.deadline).await?;
 
         let keys = &Vec::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
@@ -147,19 +147,25 @@ impl Gateway {
         let filter = reader.caller.key().filter().cloned();
         let is_from_beyond = filter.is_some() && wall != reader.caller.wall_mark();
         let judge = move || {
-            let is_walled = |hit: &Hit| filter.as_ref().is_some_and(|it| !it.passes(hit.fields.json()));
+            let fails = |fields: &str| filter.as_ref().is_some_and(|it| !it.passes(fields));
+            // Its fields vouch for no other revision's number or scores.
+            let is_mixed = |hit: &Hit| hit.revisions.values().any(|&it| it != hit.revisions.keyword);
+            let is_walled = |hit: &Hit| fails(hit.fields.json()) || is_from_beyond && is_mixed(hit);
             let sources = if is_from_beyond { sources(&request) } else { Vec::new() };
+            let were_shown =
+                source_fields.len() == sources.len() && !source_fields.iter().any(|it| fails(it));
             (
                 stated(request),
-                sources,
+                (sources, were_shown),
                 judged.later_rules(&orders),
                 Vec::from_iter(judged.hits.iter().map(is_walled)),
             )
         };
-        let (mut request, sources, later, mut are_walled) =
+        let (mut request, (sources, were_shown), later, mut are_walled) =
             off_thread(self.env(), wanted.deadline, judge).await?;
         // Filings that cite a walled one, or are like it, tell what it is.
-        if !sources.is_empty() && !are_shown(reader, &wanted, &sources).await? {
+        let may_be_told = sources.is_empty() || were_shown && are_shown(reader, &wanted, &sources).await?;
+        if !may_be_told {
             request = without_sources(&request);
             are_walled.fill(true);
         }

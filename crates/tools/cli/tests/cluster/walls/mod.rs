@@ -110,10 +110,63 @@ async fn a_receipt_of_a_search_that_began_from_a_walled_filing_does_not_tell_of_
         let opened = open(&ann, &cite("known").await).await;
         assert_eq!((ids(&opened), &opened["request"][relation]), (vec!["later".into()], &json!("known")));
     }
+    let mut freed = case("freed", "Poe v. Coe", &["513 U.S. 1"], "A frisk is no arrest.");
+    let session = cluster.load(&[in_matter("M-7", freed.clone())]).await;
+    let like = with(base.clone(), json!({"like": "freed", "session": session}));
+    let cited = cluster.post("/v1/search", like).await.unwrap();
+    (freed.revision, freed.text) = (2, "Redacted.".into());
+    let session = cluster.load(&[freed]).await;
+    ann.get(&format!("/v1/documents/freed?session={}", session.as_str().unwrap())).await.unwrap();
+    assert!(ids(&cited).contains(&"known".into()) && ids(&open(&ann, &cited).await).is_empty());
+
     let draft = json!({"text": "See 512 U.S. 100; 392 U.S. 1."});
     let opened = open(&ann, &cluster.post("/v1/check", with(base, draft)).await.unwrap()).await;
     assert_eq!((ids(&opened), &opened["withheld"]), (vec!["known".into()], &json!([1])));
     assert!(!opened.to_string().contains("Doe"), "{opened}");
+}
+
+#[tokio::test]
+async fn vectors_that_come_before_their_text_show_by_no_route() {
+    let (cluster, _desk, ann) = with_walled_analyst().await;
+    let before = cluster.load(&three()).await;
+    let moved = in_matter("M-7", Filing { revision: 2, ..Filing::ranked(0) });
+    let mut session = before.clone();
+    for index in &INDEXES[1..] {
+        let body = json!({"ops": [moved.put(index)], "session": session});
+        session = cluster.try_write(index, body).await.unwrap()["session"].take();
+    }
+    let request = json!({"session": session, "receipt": true});
+    let (cited, own) = (cluster.search(request.clone()).await, ann.search(request).await);
+    assert_eq!((ids(&cited), ids(&own)), (names(0..3), names([2])));
+    assert_eq!([&own["stages"]["dense"]["left_out"], &own["stages"]["token"]["left_out"]], [1, 1]);
+    assert_eq!(ids(&open(&ann, &cited).await), names([2]));
+    let read = ann.read("dense", json!({"ids": names([0, 9]), "session": session})).await;
+    assert_eq!(with(read["documents"][0].clone(), json!({"id": name(9)})), read["documents"][1]);
+    let path = format!("/v1/documents/{}?session={}", name(0), session.as_str().unwrap());
+    assert_eq!(ann.get(&path).await.unwrap_err().status, 404);
+}
+
+/// Long token rows are scored in a round of their own, after the candidates are chosen.
+#[tokio::test]
+async fn long_token_vectors_that_will_not_do_take_no_candidates_place() {
+    let (cluster, _desk, ann) = with_walled_analyst().await;
+    let put =
+        |rank, value: f32| with(Filing::ranked(rank).put("token"), json!({"tokens": vec![[value; 4]; 4000]}));
+    let mut session = cluster.load_into(&INDEXES[..2], &ranked(0..40)).await;
+    let mut write = async |ops: Vec<Value>, stamp: Value| {
+        let body = json!({"ops": ops, "session": session, "stamp": stamp});
+        let answer = cluster.try_write("token", body).await.unwrap();
+        session = answer["session"].clone();
+        answer
+    };
+    let loaded = write((0..40).map(|rank| put(rank, rank.min(1) as f32)).collect(), Value::Null).await;
+    let before = cluster.search(json!({"session": loaded["session"], "limit": 2})).await;
+    assert_eq!(before["stages"]["token"]["left_out"], 1, "the first is blank");
+
+    let corrected = write(vec![put(1, 0.5)], commits(&before)["token"].take()).await;
+    let at = with(commits(&before), json!({"token": corrected["commit"]}));
+    let found = ann.search(json!({"at": at, "limit": 40})).await;
+    assert_eq!((ids(&found).len(), &found["stages"]["token"]["left_out"]), (38, &json!(2)));
 }
 
 #[tokio::test]

@@ -1,9 +1,10 @@
 //! Behind a wall, a cluster answers as a twin does that never had the walled filings.
 //!
 //! Both get the same random history, in which filings lag, are sealed, and cross the wall either way. Then the same random
-//! requests go to both. Scores, and so the order of a ranking, may differ, as may staleness.
+//! requests go to both. Only staleness may differ. BM25's statistics are the cluster's, so in each walled text's place the twin has
+//! a sealed *decoy* with its words, but not its id, fields or vectors. Scores, orders and the weights of names must then agree too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
@@ -111,7 +112,7 @@ impl Side {
             };
             let mut answer = eventually("the request is answered", send).await;
             let cursor = answer["cursor"].take();
-            pages.push(comparable(answer, body.get("sort").is_some()));
+            pages.push(comparable(answer));
             if cursor.is_null() {
                 return pages.into();
             }
@@ -120,11 +121,9 @@ impl Side {
     }
 }
 
-fn comparable(mut answer: Value, is_sorted: bool) -> Value {
+fn comparable(mut answer: Value) -> Value {
     fn strip(value: &mut Value) {
-        const FREE: [&str; 12] = [
-            "score",
-            "scores",
+        const FREE: [&str; 10] = [
             "session",
             "commit",
             "commit_time",
@@ -138,8 +137,7 @@ fn comparable(mut answer: Value, is_sorted: bool) -> Value {
         ];
         match value {
             Value::Object(keys) => {
-                // Which names are most alike goes by the rarity of their words, as scores do.
-                keys.retain(|key, value| !FREE.contains(&key.as_str()) && value != "similar_name");
+                keys.retain(|key, _| !FREE.contains(&key.as_str()));
                 keys.values_mut().for_each(strip);
             }
             Value::Array(all) => all.iter_mut().for_each(strip),
@@ -147,10 +145,9 @@ fn comparable(mut answer: Value, is_sorted: bool) -> Value {
         }
     }
     strip(&mut answer);
-    for list in ["hits", "documents"] {
-        if let Some(all) = answer.get_mut(list).and_then(Value::as_array_mut).filter(|_| !is_sorted) {
-            all.sort_by_key(|it| it["id"].to_string());
-        }
+    // Missing documents are in the order of their times.
+    if let Some(all) = answer.get_mut("documents").and_then(Value::as_array_mut) {
+        all.sort_by_key(|it| it["id"].to_string());
     }
     answer
 }
@@ -195,12 +192,13 @@ fn any_search(round: u64, random: &mut StdRng) -> Value {
         format!("ti({})", PARTIES[number % 8]),
     ];
     let (text, vector) = (texts.choose(random).unwrap(), [(); 4].map(|()| random.random_range(-1.0..1.0)));
-    let mut search = match random.random_range(0..9) {
+    let mut search = match random.random_range(0..10) {
         0 => json!({"vector": vector}),
         1 => json!({"text": text, "vector": vector, "tokens": [vector]}),
         2 => json!({"like": name(number)}),
         3 => json!({"cites": name(number)}),
         4 => json!({"filter": any_filter(random)}),
+        5 => json!({"text": format!("{} v. {}", PARTIES[number % 8], words(random, 1)), "ranking": "legal"}),
         _ => json!({"text": text}),
     };
     let field = *["court", "filed", "docket", "matter", MARK].choose(random).unwrap();
@@ -241,37 +239,74 @@ fn any_request(round: u64, random: &mut StdRng) -> Request {
     }
 }
 
+/// For each filing, the revision that each index of the real cluster was last sent, and whether it is walled.
+#[derive(Default)]
+struct Sent(BTreeMap<usize, [Option<(u64, bool)>; 3]>);
+
+impl Sent {
+    /// The filings whose vectors in one index are of an earlier revision than the text, with whether that is walled.
+    fn lagging(&self, place: usize) -> impl Iterator<Item = (String, bool)> {
+        self.0.iter().filter_map(move |(&number, sent)| {
+            let ((text, _), (revision, is_walled)) = sent[0].zip(sent[place])?;
+            (revision < text).then(|| (name(number), is_walled))
+        })
+    }
+
+    /// The twin has deleted such vectors, since no text vouches for them in a search. The real cluster has them, so they are not
+    /// missing there, and a read gives those that were never walled.
+    fn set_lagging_aside(&self, (path, _): &Request, pages: &mut Value) {
+        let Some(place) = INDEXES.iter().position(|it| path.starts_with(&format!("/v1/indexes/{it}/")))
+        else {
+            return;
+        };
+        let differing = self.lagging(place).filter(|(_, is_walled)| path.ends_with("missing") || !is_walled);
+        let ids = BTreeSet::from_iter(differing.map(|(id, _)| id));
+        for listed in pages.as_array_mut().unwrap().iter_mut().filter_map(|it| it["documents"].as_array_mut())
+        {
+            listed.retain(|it| !ids.contains(it["id"].as_str().unwrap()));
+        }
+    }
+}
+
 /// A round's writes to each index, for the real cluster and for its twin. The last round has no deletes, so that a hold from
 /// before it shows just what the twin did then.
-fn writes(
-    round: u64,
-    walled: &mut BTreeMap<usize, bool>,
-    share: f64,
-    random: &mut StdRng,
-) -> [[Vec<Value>; 3]; 2] {
+fn writes(round: u64, sent: &mut Sent, share: f64, random: &mut StdRng) -> [[Vec<Value>; 3]; 2] {
     let [mut real, mut twin] = <[[Vec<Value>; 3]; 2]>::default();
     for number in 0..FILINGS {
         if !random.random_bool(if round == 0 { 0.8 } else { 0.3 }) {
             continue;
         }
         let (revision, is_walled) = (round + 1, random.random_bool(share));
-        let delete = |revision| json!({"op": "delete", "id": name(number), "revision": revision});
+        let (own, decoy) = (name(number), format!("decoy-{number}"));
+        let delete = |id: &str, revision| json!({"op": "delete", "id": id, "revision": revision});
         if round < ROUNDS - 1 && random.random_bool(0.1) {
-            [&mut real, &mut twin].iter_mut().for_each(|side| side[number % 3].push(delete(revision)));
+            [&mut real, &mut twin].iter_mut().for_each(|side| side[number % 3].push(delete(&own, revision)));
+            twin[number % 3].push(delete(&decoy, revision));
             continue;
         }
-        let was_walled = walled.insert(number, is_walled);
-        let filing = filing(number, revision, is_walled, random);
+        let (sent, filing) = (sent.0.entry(number).or_default(), filing(number, revision, is_walled, random));
+        let is_new = sent.iter().all(Option::is_none);
         for (place, index) in INDEXES.into_iter().enumerate() {
             // Some filings never reach an index. A vector with no text is unknown behind any wall.
-            let is_lost = number % 11 == place && (place > 0 || is_walled && was_walled.is_none());
-            // An edit may be on its way, unless it crosses the wall.
-            let lags = place > 0 && was_walled == Some(is_walled) && random.random_bool(0.3);
-            if !is_lost && !lags {
-                real[place].push(filing.put(index));
-                twin[place].extend((!is_walled).then(|| filing.put(index)));
+            let is_lost = number % 11 == place && (place > 0 || is_walled && is_new);
+            // An edit may be on its way, also across the wall.
+            let lags = place > 0 && !is_new && random.random_bool(0.3);
+            let was_walled = sent[place].map(|it| it.1);
+            if (is_walled || lags) && was_walled == Some(false) {
+                twin[place].push(delete(&own, round));
             }
-            twin[place].extend((is_walled && was_walled == Some(false)).then(|| delete(round)));
+            if is_lost || lags {
+                continue;
+            }
+            real[place].push(filing.put(index));
+            sent[place] = Some((revision, is_walled));
+            if !is_walled {
+                twin[place].push(filing.put(index));
+                twin[0].extend((place == 0 && was_walled == Some(true)).then(|| delete(&decoy, round)));
+            } else if place == 0 {
+                twin[0].push(Filing { id: decoy.clone(), fields: json!({}), ..filing.clone() }.put(index));
+                twin[1].push(delete(&decoy, revision));
+            }
         }
     }
     [real, twin]
@@ -280,7 +315,7 @@ fn writes(
 async fn compare(seed: u64, partitions: u16, share: f64) {
     let walls = [&format!(" --filter {NOT_M7}"), r#" --filter {"open":true}"#];
     let (mut real, mut twin) = tokio::join!(Side::start(partitions, &walls), Side::start(partitions, &[""]));
-    let (random, mut walled) = (&mut StdRng::seed_from_u64(seed), BTreeMap::new());
+    let (random, mut sent) = (&mut StdRng::seed_from_u64(seed), Sent::default());
     let (mut held, mut counts) = (None, BTreeMap::<&str, usize>::new());
     // A warning quotes values from whichever partition its commits choose.
     let settled = |mut pages: Value| {
@@ -293,14 +328,15 @@ async fn compare(seed: u64, partitions: u16, share: f64) {
         pages
     };
     for round in 0..ROUNDS {
-        let [all, unwalled] = writes(round, &mut walled, share, random);
+        let [all, unwalled] = writes(round, &mut sent, share, random);
         tokio::join!(real.write(&all), twin.write(&unwalled));
         let mut answers = Vec::new();
         for caller in 0..REQUESTS {
             let request = any_request(round, random);
             let (found, expected) =
                 tokio::join!(real.ask(caller, &request, None), twin.ask(0, &request, None));
-            let (found, expected) = (settled(found), settled(expected));
+            let (mut found, mut expected) = (settled(found), settled(expected));
+            [&mut found, &mut expected].into_iter().for_each(|it| sent.set_lagging_aside(&request, it));
             assert!(
                 found == expected,
                 "seed {seed}, round {round}: {request:?}\n{found}\nbut the twin has\n{expected}"
@@ -313,6 +349,7 @@ async fn compare(seed: u64, partitions: u16, share: f64) {
                 "\"warnings\":[",
                 "[404,",
                 "not_found",
+                "similar_name",
                 "\"vector\":[",
             ] {
                 *counts.entry(sign).or_default() += usize::from(text.contains(sign));

@@ -47,7 +47,7 @@ impl Attempt<'_> {
         hits: Option<u8>,
     ) -> Result<(Vec<Gathered>, Merged, AtHand), Failure> {
         let mut first = gather.clone();
-        let tokens = first.tokens.take_if(|_| reranks_apart);
+        let tokens = first.tokens.as_mut().filter(|_| reranks_apart).map(std::mem::take);
         let (replies, at_hand) = match hits.filter(|_| !reranks_apart) {
             None => (self.ask_with_scouts(&first, scouts, |it| it, |it| it).await?, AtHand::new()),
             Some(hits) => {
