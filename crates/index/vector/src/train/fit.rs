@@ -14,14 +14,18 @@ const MOST_STEPS: u32 = 45;
 
 /// Where a search stops.
 fn end(course: &Course, tolerance: f32) -> Step {
-    let everything = Step { late_yield: 0.0, recall: 1.0, scanned: 1.0 };
+    let everything = Step { late_yield: 0.0, recalls: [1.0; 2], scanned: 1.0 };
     course.iter().copied().find(|step| step.late_yield <= tolerance).unwrap_or(everything)
 }
 
 impl Trial {
     /// How far the class that fares worst falls below its target.
     pub fn worst_shortfall(&self, tolerance: f32) -> f32 {
-        let recall = |courses: &[Course]| mean(courses.iter().map(|course| end(course, tolerance).recall));
+        let recall = |courses: &[Course]| {
+            let [all, unseen] =
+                [0, 1].map(|among| mean(courses.iter().map(|course| end(course, tolerance).recalls[among])));
+            all.min(unseen)
+        };
         self.classes.iter().map(|(target, courses)| target - recall(courses)).fold(0.0, f32::max)
     }
 
@@ -33,7 +37,12 @@ impl Trial {
 
     /// The greatest tolerance at which every class meets its target.
     pub fn fit(&self) -> f32 {
-        let mut tolerances = (0..=MOST_STEPS).rev().map(|steps| steps as f32 * STEP);
-        tolerances.find(|&tolerance| self.worst_shortfall(tolerance) == 0.0).unwrap_or(0.0)
+        self.part_of_fit(1.0)
+    }
+
+    /// So much of that, rounded down to a step.
+    pub fn part_of_fit(&self, part: f32) -> f32 {
+        let steps = (0..=MOST_STEPS).rev().find(|&steps| self.worst_shortfall(steps as f32 * STEP) == 0.0);
+        (steps.unwrap_or(0) as f32 * part).floor() * STEP
     }
 }

@@ -29,6 +29,9 @@ const LENGTH_ERROR: f32 = 1.002;
 const OUTLYING_LENGTH: f32 = 1.25;
 /// This share of the rows get a second cell. The rest fit their first best, and are seldom missed there.
 const SECOND_SHARE: f64 = 0.85;
+/// With more dimensions than this, every row gets one. Such a row that trained a centroid fits it well by its own pull on it,
+/// and is missed there as often as any: see `journal/dense-wide-recall.md`.
+const MOST_NARROW_DIMS: usize = 64;
 
 /// Where a codebook gets the tolerance that it has until its first audit.
 #[derive(Clone, Copy)]
@@ -59,6 +62,11 @@ pub fn train(
         random,
         stop,
     )
+}
+
+/// Whether a codebook denies wide rows their second cells, as those that 0.5.0 trained do.
+pub(super) fn lacks_second_cells(dims: usize, rules: Rules) -> bool {
+    dims > MOST_NARROW_DIMS && rules.second_below < f32::INFINITY
 }
 
 /// How long each cell's usual rows are.
@@ -118,7 +126,10 @@ pub(super) fn install(
     let mut rules = Rules {
         tolerance: 0.0,
         least_fit: quantile(&mut fits, DOUBTED_SHARE.max(DOUBTED_ROWS / documents as f64)),
-        second_below: quantile(&mut fits, SECOND_SHARE),
+        second_below: match training.dims {
+            ..=MOST_NARROW_DIMS => quantile(&mut fits, SECOND_SHARE),
+            _ => f32::INFINITY,
+        },
         most_stretch: Some(LENGTH_ERROR * quantile(&mut stretches, 1.0 - LONG_SHARE)),
         scatter: None,
         version: tidemark_core::Formats::in_force().codebook.into(),

@@ -36,7 +36,7 @@ impl Allowance {
 }
 
 /// Every search scans the strays, so they are kept few.
-const CALM_STRAYS: Allowance = Allowance { rows: 4096, one_in: 2500 };
+pub(super) const CALM_STRAYS: Allowance = Allowance { rows: 4096, one_in: 2500 };
 /// While new rows are unlike the centroids, there may be more. Scanning them costs far less than finding them in cells
 /// that fit them badly, and the more there are, the better the cells that they make.
 const DRIFTING_STRAYS: Allowance = Allowance { rows: 65_536, one_in: 50 };

@@ -10,10 +10,10 @@ use super::{
     Corpus, DRIFT, MOVE_BYTES, Policy, Sample, Stop,
     brake::is_overfull,
     fit::WORTHWHILE_SAVING,
-    install::{FirstTolerance, install},
+    install::{FirstTolerance, install, lacks_second_cells},
     k_means,
     new_cells::NewCells,
-    settler::Allowance,
+    settler::{Allowance, CALM_STRAYS},
     trial::Trial,
 };
 use crate::{
@@ -33,7 +33,7 @@ pub(super) const MOST_CELLS: usize = 16_384;
 const TRAINING_BYTES: usize = 320 << 20;
 /// An audit's queries are made from about this many bytes of rows.
 const SOURCE_BYTES: usize = 8 << 20;
-/// An audit does not count the rows that may have trained the codebook, unless there are this many times as many rows.
+/// An audit tells apart the rows that may have trained the codebook, unless there are this many times as many rows.
 const SEEN_MATTERS: f64 = 1.5;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
@@ -57,9 +57,11 @@ const UNAUDITED_BACKLOG: f64 = 2.0;
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 /// While applying is behind, a load counts as going on for this long after a step found the index a hundredth larger.
 const LOAD_MEMORY: Duration = Duration::from_secs(10);
-/// An audit raises no tolerance while over this many rows are strays, and over one in this many. No search misses a
-/// stray, so recall would fall as they settle.
-const FLATTERING_STRAYS: Allowance = Allowance { rows: 100_000, one_in: 5 };
+/// No search misses a stray, so recall falls as they settle, and a small index has many just after a move. An audit
+/// therefore raises the tolerance only to what fits times this power of the share of rows that are not waiting to settle.
+const UNSETTLED_POWER: i32 = 4;
+/// Recall is measured again at once when so many have settled.
+const REMEASURED_STRAYS: Allowance = Allowance { rows: 4096, one_in: 50 };
 /// Once this share of all rows are that long, the limit is out of date.
 const MOST_LONG_SHARE: f64 = 0.1;
 /// A codebook is trained again once this many times its own cells have been added, or after this many amendments.
@@ -97,13 +99,32 @@ pub struct Trainer {
     next_look: Duration,
     /// The number of documents and the newest rows at the last look.
     seen: Option<(usize, Sample)>,
-    /// The trained generation under which recall was last measured, when, and on how many documents.
-    measured: Option<(Generation, Duration, usize)>,
+    measured: Option<Measured>,
     /// Rows have changed since recall was measured.
     unmeasured: bool,
     drifted: bool,
     trained_at: Option<Duration>,
     retraining_pause: Duration,
+}
+
+/// The partition as it was when recall was last measured.
+#[derive(Clone, Copy)]
+struct Measured {
+    /// The trained one.
+    generation: Generation,
+    at: Duration,
+    documents: usize,
+    strays: usize,
+}
+
+impl Measured {
+    /// Whether a search may now miss far more rows, or far fewer.
+    fn is_outdated_by(self, now: Self) -> bool {
+        let (fewer, more) = (self.documents.min(now.documents), self.documents.max(now.documents));
+        self.generation != now.generation
+            || more as f64 >= fewer as f64 * REMEASURED_GROWTH
+            || self.strays > now.strays + REMEASURED_STRAYS.among(now.documents)
+    }
 }
 
 impl Trainer {
@@ -185,6 +206,7 @@ impl Trainer {
         }
         let is_last_due = cells == most_cells && cells > rules.trained_cells;
         if is_last_due
+            || lacks_second_cells(self.dims, rules) && self.has_seen_many(documents, rules)
             || is_outgrown(codebook, corpus)
             || cells >= OUTGROWN * rules.trained_cells && !is_premature
             || cells * 8 <= rules.trained_cells
@@ -200,6 +222,11 @@ impl Trainer {
             return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
         self.audit(corpus, codebook, rules, now, stop)
+    }
+
+    /// Whether half of so many rows may have trained a codebook with these rules.
+    fn has_seen_many(&self, documents: usize, rules: Rules) -> bool {
+        (documents as f64) < SEEN_MATTERS * sampled_rows(self.dims, rules.trained_cells) as f64
     }
 
     /// Plans the rest of a move, of which so many shares are done. `added` documents have come since the last step.
@@ -286,10 +313,10 @@ impl Trainer {
 
         let pause = Duration::from_secs_f64((documents * width) as f64 / AUDITED_BYTES_A_SECOND);
         let mut fresh = fresh.split().1;
-        if let Some((measured, then, size)) = self.measured
-            && measured == generation
-            && (documents.max(size) as f64) < documents.min(size) as f64 * REMEASURED_GROWTH
-        {
+        // They are counted before the trial, since the settler works on meanwhile.
+        let strays = corpus.strays(0, &mut Sample::new(self.dims));
+        let measured = Measured { generation, at: now, documents, strays };
+        if let Some(Measured { at: then, .. }) = self.measured.filter(|last| !last.is_outdated_by(measured)) {
             if !self.unmeasured || now < then + pause {
                 return None;
             }
@@ -318,20 +345,23 @@ impl Trainer {
         if sources.is_empty() {
             return None;
         }
-        let unseen_only =
-            (documents as f64) < SEEN_MATTERS * sampled_rows(self.dims, rules.trained_cells) as f64;
+        let has_seen_many = self.has_seen_many(documents, rules);
         let trial =
-            Trial::run(corpus, codebook, (&sources, fresh.len()), unseen_only, &mut self.random, stop)?;
+            Trial::run(corpus, codebook, (&sources, fresh.len()), has_seen_many, &mut self.random, stop)?;
         // Another trainer may have begun a move, and then the rows' cells were not all this codebook's.
         if corpus.assignment().0.newest().trained() != generation {
             return None;
         }
-        (self.measured, self.unmeasured) = (Some((generation, now, documents)), false);
-        let tolerance = trial.fit();
-        let may_rise = corpus.strays(0, &mut Sample::new(self.dims)) <= FLATTERING_STRAYS.among(documents);
-        let is_off = trial.worst_shortfall(rules.tolerance) > ALARM_SHORTFALL
-            || may_rise && trial.cost(tolerance) < (1.0 - WORTHWHILE_SAVING) * trial.cost(rules.tolerance);
-        is_off.then_some(Directive::Tolerate { generation, tolerance })
+        (self.measured, self.unmeasured) = (Some(measured), false);
+        if trial.worst_shortfall(rules.tolerance) > ALARM_SHORTFALL {
+            return Some(Directive::Tolerate { generation, tolerance: trial.fit() });
+        }
+        // Long rows never settle, and the settler leaves a few others.
+        let unsettled = strays.saturating_sub(CALM_STRAYS.among(documents)) as f64 / documents as f64;
+        let wariness = (1.0 - (unsettled - long_share).max(0.0) as f32).powi(UNSETTLED_POWER);
+        let tolerance = trial.part_of_fit(wariness);
+        let saves = trial.cost(tolerance) < (1.0 - WORTHWHILE_SAVING) * trial.cost(rules.tolerance);
+        saves.then_some(Directive::Tolerate { generation, tolerance })
     }
 }
 
@@ -346,7 +376,7 @@ impl Policy for Trainer {
 
     fn backlog(&self, corpus: &dyn Corpus) -> f64 {
         let newest = corpus.assignment().0.newest().trained();
-        let is_audited = self.measured.is_some_and(|(measured, ..)| measured == newest);
+        let is_audited = self.measured.is_some_and(|measured| measured.generation == newest);
         let of_audit = if is_audited { 0.0 } else { UNAUDITED_BACKLOG.min(scan_backlog(corpus, self.dims)) };
         cell_backlog(corpus, self.dims).max(of_audit)
     }

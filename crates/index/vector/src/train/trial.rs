@@ -129,12 +129,13 @@ fn filters(sources: &Sample, queries: &[Query]) -> Vec<Filter> {
 #[derive(Clone, Copy)]
 pub(super) struct Step {
     pub late_yield: f32,
-    pub recall: f32,
+    /// Among all its best rows, and among those that did not train the codebook.
+    pub recalls: [f32; 2],
     /// The share of the cells that it has scanned.
     pub scanned: f32,
 }
 
-/// A row's score and places, and whether it counts towards recall.
+/// A row's score and places, and whether it is taken to be unseen by the codebook.
 type Filed = (f32, [Place; 2], bool);
 
 pub(super) type Course = Vec<Step>;
@@ -146,13 +147,13 @@ pub(super) struct Trial {
 
 impl Trial {
     /// Makes queries from `sources`, whose last `fresh` rows are the newest, and searches a corpus that is filed
-    /// under `codebook`. With `unseen_only`, rows that may have trained the codebook do not count towards recall. They
-    /// are still searched, as a search among fewer rows misses less.
+    /// under `codebook`. If it `has_seen_many`, recall is also measured without the rows that may have trained it, since other
+    /// partitions have none of those. They may be easier to find than the others, or harder.
     pub fn run(
         corpus: &dyn Corpus,
         codebook: &Codebook,
         (sources, fresh): (&Sample, usize),
-        unseen_only: bool,
+        has_seen_many: bool,
         random: &mut StdRng,
         stop: Stop<'_>,
     ) -> Option<Self> {
@@ -160,7 +161,12 @@ impl Trial {
             let mut is_stopped = false;
             corpus.visit(&mut |segment, rows| {
                 let planes = Vec::from_iter(rows.iter().map(|&row| segment.coarse_row(row)));
-                lists.add(&planes, |at| segment.scale(rows[at]), |at| segment.places(rows[at]), unseen_only);
+                lists.add(
+                    &planes,
+                    |at| segment.scale(rows[at]),
+                    |at| segment.places(rows[at]),
+                    has_seen_many,
+                );
                 is_stopped = stop();
                 !is_stopped
             });
@@ -230,10 +236,10 @@ impl Trial {
                     levels.get(usize::from(place.cell())).copied().filter(|_| is_own)
                 };
                 let highest = |[first, second]: [Place; 2]| level(first).max(level(second));
-                let filed = Vec::from_iter(best.iter().map(|&(score, places, counts)| Listed {
+                let filed = Vec::from_iter(best.iter().map(|&(score, places, is_unseen)| Listed {
                     score: score * COARSE_UNIT * query.length,
                     level: highest(places),
-                    counts,
+                    is_unseen,
                 }));
                 if filed.len() >= followed {
                     let course = course(&filed, &counts, (ruler, scatter), (measured, followed));
@@ -251,8 +257,7 @@ struct Listed {
     score: f32,
     /// That of its higher cell. A stray has none.
     level: Option<u8>,
-    /// Towards recall.
-    counts: bool,
+    is_unseen: bool,
 }
 
 /// Follows a search that has these best rows. `counts` has the cells at each level.
@@ -281,11 +286,14 @@ fn course(
         let last = found.get(followed - 1).copied().unwrap_or(&filed[filed.len() - 1]);
         let lead = last.score - ruler.score_below(lowest);
         let late_yield = stopping::late_yield(lateness, leaders, cells) / stopping::growth(cells);
-        let measured = filed[..measured].iter().filter(|row| row.counts);
-        let missed = measured.clone().filter(|row| !is_found(row)).count();
+        let recall = |unseen_only: bool| {
+            let measured = filed[..measured].iter().filter(|row| row.is_unseen || !unseen_only);
+            let missed = measured.clone().filter(|row| !is_found(row)).count();
+            1.0 - missed as f32 / measured.count().max(1) as f32
+        };
         course.push(Step {
             late_yield: late_yield.max(stopping::possible_yield(lead, scatter, leaders)) / nearness,
-            recall: 1.0 - missed as f32 / measured.count().max(1) as f32,
+            recalls: [false, true].map(recall),
             scanned: cells as f32 / all_cells as f32,
         });
     }
@@ -424,7 +432,7 @@ impl<'a> Lists<'a> {
         planes: &[&[u8]],
         scale_of: impl Fn(usize) -> f32,
         places_of: impl Fn(usize) -> [Place; 2],
-        unseen_only: bool,
+        has_seen_many: bool,
     ) {
         self.scorer.for_each_scores(
             planes,
@@ -456,7 +464,7 @@ impl<'a> Lists<'a> {
                             best.push((
                                 scores[place] * scale,
                                 places_of(number),
-                                !unseen_only || !may_train(planes[number]),
+                                !has_seen_many || !may_train(planes[number]),
                             ));
                             if best.len() >= 2 * self.depth {
                                 let descending = |a: &Filed, b: &Filed| b.0.total_cmp(&a.0);
@@ -475,6 +483,24 @@ impl<'a> Lists<'a> {
 fn every_kind_of_query_aims_clear_above_the_promise() {
     for (kind, dims) in KINDS.into_iter().flat_map(|kind| [8, 64, 384].map(|dims| (kind, dims))) {
         assert!(kind.target_recall(dims) >= 0.96, "{kind:?} at {dims} dimensions");
+    }
+}
+
+#[test]
+fn misses_count_whether_or_not_their_rows_trained_the_codebook() {
+    let scores = Vec::from_iter((0..2048).map(|cell| cell as f32));
+    let (ruler, levels) = Ruler::measure(&scores, 1.0);
+    let counts = count_levels(levels.iter().copied());
+    // One row in four is unseen. A tenth of the rows, all of one sort, are in the furthest cell, and the rest in the nearest.
+    for (first_missed, shortfall) in [(0, 0.2), (1, 0.1)] {
+        let listed = |row: usize| Listed {
+            score: 1.0,
+            level: Some(levels[if row % 10 == first_missed { 0 } else { 2047 }]),
+            is_unseen: row.is_multiple_of(4),
+        };
+        let course = course(&Vec::from_iter((0..400).map(listed)), &counts, (ruler, None), (100, 132));
+        let found = Trial { classes: vec![(1.0, vec![course])] }.worst_shortfall(0.09);
+        assert!((found - shortfall).abs() < 1e-4, "{found}");
     }
 }
 

@@ -10,6 +10,7 @@ mod search;
 mod strays;
 mod table;
 mod training;
+mod wide;
 
 use rand::{Rng, rngs::StdRng};
 use rand_distr::StandardNormal;

@@ -335,3 +335,17 @@ fn recall_holds_for_sparse_vectors_under_a_filter_before_the_first_audit() {
     let audited = recall_of(&partition, &queries, 4, Some(&eligible));
     assert!(unaudited.min(audited) >= 0.95, "{unaudited}, then {audited}");
 }
+
+#[test]
+fn an_audit_raises_no_tolerance_before_a_moves_strays_have_settled_and_is_repeated_at_once_when_they_have() {
+    let random = &mut StdRng::seed_from_u64(17);
+    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
+    partition.add(&Topics::new(random, DIMS, 100).vectors(random, 20_000, 0.7), true);
+    partition.apply(&trainer.step(&partition, Duration::ZERO, &|| false).unwrap());
+    partition.apply(&Directive::Move { generation: Generation(1), below: 256 });
+    assert!(partition.strays(0, &mut Sample::new(DIMS)) > 19_000, "a small index doubts every row");
+    assert!(trainer.step(&partition, Duration::ZERO, &|| false).is_none());
+    partition.settle_strays();
+    let next = trainer.step(&partition, Duration::from_secs(3), &|| false);
+    assert!(matches!(next, Some(Directive::Tolerate { tolerance: 0.01.., .. })));
+}
