@@ -9,6 +9,8 @@ use tidemark_workload::{Corpus, QueryKind, QueryShape, Restriction, Version, spe
 pub fn of(corpus: &Corpus) -> &'static [(&'static str, u64)] {
     const REAL: &[(&str, u64)] = &[
         ("words", 1),
+        ("one-word", 2),
+        ("2-4", 2),
         ("paragraph", 8),
         ("connectors", 2),
         ("phrases", 2),
@@ -118,6 +120,8 @@ fn text(corpus: &Corpus, kind: &str, number: u64) -> String {
     let text = corpus.query(&shape, number).wording.text;
     let words: Vec<&str> = text.split(' ').collect();
     match kind {
+        "one-word" => words[random.random_range(0..words.len())].to_owned(),
+        "2-4" => words[..words.len().min(random.random_range(2..=4))].join(" "),
         "and-not" => format!("{} AND {} NOT {}", words[0], words[1], words[2]),
         "root" | "root-near" => format!("{}! {}", &words[0][..words[0].len().min(4)], words[1..].join(" ")),
         _ => text,
