@@ -125,4 +125,4 @@ That page's query had two words. The three misses that the report prints were ke
 
 With 200,000 stand-in documents in one partition, unfiltered recall@100 was 0.955 over 401 searches, and 0.951 with 5,000 near-duplicates. The last was the same before and after these changes. Real text had 0.983.
 One cluster of such a size, whose audit had chosen a tolerance of 0.090, had 0.942 over about 20 searches. The audits here chose 0.024 and 0.030, and expected 0.968 or more.
-The program from before these changes also had 0.950 to 0.970 in such a cluster. Audits overlook the rows that signs hide, which is our guess for the gap. **Neither that nor the 0.090 has been traced.**
+The program from before these changes also had 0.950 to 0.970 in such a cluster. Audits overlook the rows that signs hide, which is our guess for the gap. **Neither that nor the 0.090 has been traced.** [The guess was wrong](dense-wide-recall.md).

@@ -69,3 +69,30 @@ The [prototype of runs and planes](keyword-tiers.patch) was to be built if it ga
 | Sparse lists | Adding a posting takes 0.6-0.7 ns, and unpacking it twice that. Words have 91,000 postings and paragraphs 640,000 |
 | The threshold | Knowing the final one from the start gives only 1.12 |
 | Conditions | Their profile is flat: narrowing 32%, scores 23%, positions 17%, opening lists 14%. Narrowing takes 970 µs against a roofline of 510. Citations' p99 is as it was |
+
+## Short searches on Zen 5: no gain found
+
+Three million real documents, one thread, the `keyword` benchmark with three seeds. 0.5.0 and this code took turns as two processes, both without link-time optimization, at a load average of about 100.
+
+| Search | 0.5.0, mean µs | Now | Ratio | Ratio at p99 |
+| --- | --- | --- | --- | --- |
+| The workload's words | 453, 421, 419 | 504, 502, 489 | 1.11-1.19 | 1.08-1.19 |
+| One word | 318, 296, 290 | 396, 392, 387 | 1.25-1.33 | 1.25-1.40 |
+| Two to four words | 195, 149, 152 | 273, 267, 279 | 1.40-1.84 | 1.09-1.35 |
+| Citations | 282, 253, 239 | 294, 271, 289 | 1.04-1.21 | 1.31-1.53 |
+
+Two earlier pairs gave 1.27 and 1.34 for two to four words. **So no kind here is surely within a tenth of 0.5.0.**
+
+**Wrong guess: that the sweep of a short search waits for memory.** A search of two to four words sweeps only 2,030 quads of sketches, and that loop is 12% of its samples. No line has 3%, but for the benchmark's own collector and the adding of postings.
+
+| In one search | Pieces | Sparse postings | Rows alive | Finalists | Tfs read from lists | Finalists' share of samples | Sweep loop's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The workload's words | 217 | 46,000 | 1,495 | 688 | 659 | 13% | 14% |
+| Two to four words | 259 | 20,000 | 2,595 | 1,289 | 569 | 23% | 12% |
+| One word | 259 | 6,700 | 11,970 | 11,970 | 4,118 | 49% | 4% |
+
+Each offers about 135 rows. A lone common word pays for finalists, probably because a coarse cell tells no tf above 2 from its quad's peak. For the others, a fifth is the sweep's own work for each piece. We did not count 0.5.0's finalists, nor profile citations.
+
+[A patch](keyword-sweep-constants.patch) lets the sweep's constants take turns in one process. Of 22 settings, among them the distances of prefetches, the costs that choose the depth and the limits of each path for few lists, none moved either mix by over 3.2% in that run.
+Nine of the best together gave 0.96 for words, 0.97 for two to four and 0.99 for one. The same settings twice differed by up to 2%, and by 7% for citations, so nothing was kept.
+What is left to try is a test of a lone word's rows by their own lengths before they become finalists, and passing over a piece by its lists' tfs before their rows are unpacked.
