@@ -116,6 +116,8 @@ struct Attempt {
     sent: Instant,
     heard: Option<Instant>,
     is_behind: bool,
+    /// It is behind although it has applied the commits of all these calls.
+    lacks_seals: bool,
 }
 
 impl Drop for Attempt {
@@ -239,7 +241,13 @@ impl Delivery {
         // One whose disk hangs may stay in the rotation for seconds, and its calls would use up the budget for hedges.
         let has_passed =
             |peer: &Standing| peer.applied.reaches(&standing.applied) && peer.applied != standing.applied;
-        if *is_behind && is_long_ago(*sent) && peers.iter().any(has_passed) {
+        if *is_behind
+            && is_long_ago(*sent)
+            && let Some(peer) = peers.iter().find(|it| has_passed(it))
+        {
+            if attempt.lacks_seals {
+                replica.note_stuck(peer.applied);
+            }
             return Some(Need::Replica);
         }
         let soonest = peers.iter().map(|peer| peer.delay(0)).min()?;
@@ -278,6 +286,10 @@ impl Delivery {
             .replica
             .note_load(slice.load, (is_first && attempt.link == Link::Search).then_some(attempt.sent));
         attempt.is_behind = slice.is_behind;
+        let is_applied = |&number: &usize| {
+            self.calls[number].as_ref().is_some_and(|call| slice.load.applied.reaches(&call.errand.at))
+        };
+        attempt.lacks_seals = slice.is_behind && attempt.owed.iter().flatten().all(is_applied);
         self.shards.shedding.hear(&slice.waits, slice.load.queue_wait);
         let mut settled = 0;
         for (place, answer) in slice.answers {
@@ -422,6 +434,7 @@ impl Delivery {
                     sent,
                     heard: None,
                     is_behind: false,
+                    lacks_seals: false,
                 });
             }
             Err(error) => {

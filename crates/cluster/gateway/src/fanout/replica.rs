@@ -49,6 +49,8 @@ pub struct Standing {
     pub heard: Option<Instant>,
     /// It owed answers and said nothing. It is passed over until it speaks.
     pub silent: bool,
+    /// It kept calls waiting for seals, and counts as silent until it has applied these commits.
+    stuck_until: Commits,
     pub in_rotation: bool,
     /// This gateway's calls that it has not answered.
     owed: u32,
@@ -93,7 +95,7 @@ impl Standing {
         self.applied = self.applied.merge(load.applied);
         (self.queue_wait, self.wait_per_search) = (load.queue_wait, load.wait_per_search);
         self.least_wait = load.least_wait;
-        (self.heard, self.silent) = (Some(now), false);
+        (self.heard, self.silent) = (Some(now), !self.applied.reaches(&self.stuck_until));
     }
 }
 
@@ -112,6 +114,14 @@ impl Replica {
 
     pub fn note_silent(&self) {
         self.state.lock().silent = true;
+    }
+
+    /// It has stopped following the log, so it can answer no search, and its empty queue would only attract them.
+    /// That is over once it moves on in each index in which a `peer` has applied more.
+    pub fn note_stuck(&self, peer: Commits) {
+        let mut state = self.state.lock();
+        state.stuck_until = Commits::from_fn(|index| peer[index].min(state.applied[index].next()));
+        state.silent = true;
     }
 
     pub fn note_sent(&self, calls: usize) {

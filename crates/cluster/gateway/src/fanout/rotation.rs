@@ -7,6 +7,8 @@
 //! In a burst of writes, replicas fall behind the log, each at its machine's pace. Keeping only the fastest would
 //! cost most of the capacity. So the others may trail it by part of its own lag, and by a few seconds while the
 //! partition is crowded, when the choice is between a staler answer and none.
+//!
+//! A search that needs later commits does not wait for the watermark. It goes to the replicas that have them.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
@@ -81,7 +83,7 @@ pub struct Decision {
     pub in_rotation: Vec<Vec<bool>>,
 }
 
-fn least(a: Commits, b: Commits) -> Commits {
+pub fn least(a: Commits, b: Commits) -> Commits {
     Commits::from_fn(|index| a[index].min(b[index]))
 }
 

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::{
     replica::{Replica, Replicas, Standing},
-    rotation::Rotation,
+    rotation::{Rotation, commits_behind, least},
     shards::Shards,
 };
 use crate::error::unavailable;
@@ -73,6 +73,18 @@ impl Survey {
             }
         }
         Self { watermark: decision.watermark, complete: decision.complete, replicas, standings }
+    }
+
+    /// The commits nearest to `wanted` that every partition can serve, if only on one of its replicas.
+    pub fn nearest(&self, wanted: Commits) -> Commits {
+        if self.watermark.reaches(&wanted) {
+            return wanted;
+        }
+        let of_partition = |partition: &Vec<Standing>| {
+            let applied = partition.iter().filter(|it| it.in_rotation).map(|it| it.applied);
+            applied.min_by_key(|applied| commits_behind(applied, &wanted)).unwrap_or(self.watermark)
+        };
+        self.standings.iter().map(of_partition).fold(wanted, least)
     }
 
     /// How long a search would wait for a thread in the partition where that is longest.

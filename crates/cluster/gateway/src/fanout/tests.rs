@@ -294,6 +294,27 @@ async fn every_call_leaves_a_replica_that_has_stopped_following_the_log_whatever
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_that_lacks_seals_gets_no_more_calls_until_it_follows_the_log_again() {
+    let partition = Partition::start().await;
+    // After a queue on every replica, one may trail for seconds.
+    partition.scripts.iter().for_each(|it| it.lock().load.queue_wait = Duration::from_millis(20));
+    sleep(Duration::from_millis(100)).await;
+    let applied = Commits::from_fn(|_| Commit(1));
+    *partition.scripts[0].lock() = Script { is_behind: true, ..Script::default() };
+    partition.scripts[1..].iter().for_each(|it| it.lock().load.applied = applied);
+    sleep(Duration::from_millis(100)).await;
+    partition.wave(3000, USUAL_MS).await;
+    partition.scripts[0].lock().batches.clear();
+    sleep(Duration::from_millis(200)).await;
+    partition.wave(100, USUAL_MS).await;
+    assert!(partition.scripts[0].lock().batches.is_empty());
+
+    *partition.scripts[0].lock() = Script { load: Load { applied, ..Load::default() }, ..Script::default() };
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(partition.call(USUAL_MS).await.unwrap().0, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_work_is_repeated_once_its_replica_gets_through_searches_far_slower_than_another() {
     for (micros, calls) in [(190, 1), (400, 2)] {
         let partition = Partition::start().await;

@@ -31,7 +31,7 @@ use crate::{
 const MAX_OPEN_REQUESTS: usize = 8192;
 
 /// Shards have often applied one step of a few commits more than this gateway has heard of, so a request for
-/// those goes ahead. One for later commits waits here, where waiting costs the shards nothing.
+/// those goes ahead. One for commits that no replica is near waits here, where waiting costs the shards nothing.
 const COMMITS_AHEAD: u64 = 6;
 
 /// A commit this far past the last barrier may follow a step in the numbers that this gateway has yet to hear of.
@@ -44,8 +44,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(320);
 const SHORTEST_WATCH_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_WATCH_PAUSE: Duration = Duration::from_millis(50);
 
-/// A wave with no more requests than this can afford to wait for commits past the watermark.
-const QUIET_WAVE: usize = 4;
+/// A gateway with no more open requests than this can afford to send them all to the replicas that are furthest.
+const QUIET_REQUESTS: usize = 4;
 /// By then the watermark has reached what was answered, unless the replicas that had it are gone.
 const ANSWERED_FOR: Duration = Duration::from_millis(300);
 
@@ -143,11 +143,13 @@ impl Views {
             let seat = self.waves.join().await;
             let (wave, watermark) = (seat.wave.number, seat.wave.survey.watermark);
             // A session can take one search past the watermark. On a quiet gateway the next request follows it
-            // there, so that a person never sees time step back.
-            let follows = seat.wave.requests <= QUIET_WAVE && rose.elapsed() < ANSWERED_FOR;
+            // there, so that a person never sees time step back. On a busy one, that would raise every session.
+            let is_quiet = MAX_OPEN_REQUESTS - self.open_requests.available_permits() <= QUIET_REQUESTS;
+            let follows = is_quiet && rose.elapsed() < ANSWERED_FOR;
             let at = wanted.commits(if follows { watermark.merge(answered) } else { watermark });
+            let applied = seat.wave.survey.nearest(at);
             let Some((index, commit)) =
-                at.iter().find(|(index, at)| at.0 > watermark[*index].0 + COMMITS_AHEAD)
+                at.iter().find(|(index, at)| at.0 > applied[*index].0 + COMMITS_AHEAD)
             else {
                 return Ok(Pin::new(
                     &self.barriers,
@@ -162,7 +164,7 @@ impl Views {
             drop(seat);
             self.barriers.pass(wave, wanted.deadline).await?.check_exists(at, wanted.session)?;
             if !watch_pause(wanted.arrived, wanted.deadline).await {
-                return Err(unapplied(index, *commit, watermark[index]));
+                return Err(unapplied(index, *commit, applied[index]));
             }
         }
     }

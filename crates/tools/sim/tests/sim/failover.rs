@@ -1,5 +1,7 @@
 //! Losing one node costs no answer and little time.
 
+mod slow_replicas;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidemark_api::{ErrorCode, HoldRequest, ReadRequest, SearchRequest};
