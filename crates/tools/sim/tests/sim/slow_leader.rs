@@ -1,10 +1,12 @@
-//! A leader whose links or cores are slow hands over, and one that is no slower than the others stays.
+//! A leader whose links or cores are slow hands over, and one that is no slower than the others stays. A slow disk holds up nobody.
 
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::PerIndex;
-use tidemark_sim::{Client, Cluster, Shape};
+use tidemark_api::{Wait, WriteRequest};
+use tidemark_check::Gateway;
+use tidemark_core::{Index, PerIndex};
+use tidemark_sim::{Client, Cluster, Shape, filings};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
@@ -113,5 +115,22 @@ async fn a_leader_that_is_paused_now_and_then_stays() {
         speed.resume();
         sleep(seconds(3)).await;
         assert_eq!(leaders(&client).await, before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_disk_holds_up_no_write_whether_or_not_its_node_leads() {
+    for (place, disk_time) in (0..3).flat_map(|place| [(place, SLOW), (place, seconds(8))]) {
+        let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+        let slow = &cluster.with_role(Role::Log)[place];
+        cluster.bed.speed(slow).set_disk_time(disk_time);
+        let (began, mut longest, mut revision) = (Instant::now(), Duration::ZERO, 2);
+        while began.elapsed() < seconds(15) {
+            let (sent, put) = (Instant::now(), vec![filings::put(Index::Keyword, 0, revision)]);
+            let write = WriteRequest { wait: Some(Wait::Searchable), ..put.into() };
+            client.write(Index::Keyword, write).await.unwrap();
+            (longest, revision) = (longest.max(sent.elapsed()), revision + 1);
+        }
+        assert!(longest < SLOW, "a put took {longest:?} to be searchable, with {disk_time:?} on {slow}");
     }
 }
