@@ -49,6 +49,20 @@ Each change by itself was timed in an earlier form of the test: 20 s, one search
 
 With six replicas at half load, of which three in turn got no records for 4 s, searchable was 1,878 ms before, as on the real machines, and 107 after.
 
+### On real processes
+
+Three shards of two cores had 300,000 real passages, with eight busy loops on one's cores. The machine's load average was over 100, so even a healthy shard's searches waited eight times as long as they ran, and no run counted.
+The gateways were a development build, with the third change in its earlier form. Old and new ran in turn for 30 s each. Times are the worst index's p99 in ms, before and after.
+
+| Searches a second | Acknowledged | Searchable | Missed |
+| --- | --- | --- | --- |
+| 500 | 590, 492 | 3,359, 1,245 | 17%, 7% |
+| 400 | 299, 1,376 | 2,933, 2,507 | 2%, 29% |
+| 400 | 418, 362 | 3,801, 651 | 12%, 1% |
+
+This shows the fault, and that searchable now stays within about a second of the acknowledgement. The misses were nearly all shed, and rose and fell with the acknowledgements' time, so we put them down to the machine. **The 9% of the full-size run was not reproduced as such.** We infer that
+they were analysts who waited on the gateway.
+
 ## What did not help
 
 **The obvious fix made it worse by itself,** as the table shows. We had expected the herd to come from the writers' own searches, which are few.
@@ -60,3 +74,5 @@ With even costs it had 175 late searches against 20. So the 3 s stay.
 
 - A search without a session can still be up to 3 s staler than the best replica while one trails, and says so. `"wait": "searchable"` promises that such searches see the write, so it waits as long.
 - When two of three replicas can't keep up with the writes at 85%, they fall out after 3 s, and searches are shed.
+- **A starved shard's catching up slows it down.** Once it is out of the rotation no search queues there, so it builds further keyword steps on the `catch-up` lane, at a low priority. Steps are published in order.
+  Beside the busy loops, that lane ran for 0.017 of a core and waited for 0.96, while `apply-keyword` ran for 0.027 and waited for only 0.08. Building on the index's own lane might mend that, but would take cores from searches in a burst. Not tried.
