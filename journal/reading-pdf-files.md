@@ -14,7 +14,7 @@ Courts publish PDF files, and 0.5.0 refused them. Text from other readers had no
 
 ## One test of sight
 
-A list of what counts as a box has no end. So a letter is seen if the page's colour at its place would differ without it, at two of three points.
+A list of what counts as a box has no end. So a letter is seen if the page's colour at its place would differ without it, at first at two of three points.
 OCR's words are never seen, and count where the scan shows writing. Whatever is not seen is left out, so a wrong choice between "covered" and "invisible" changes only whether the file fails.
 
 A model that tried the first version got a hidden word stored with 16 of 48 files of its own. All but one, whose word is visible, are now caught:
@@ -22,6 +22,36 @@ A model that tried the first version got a hidden word stored with 16 of 48 file
 - A printer's black is `231f20`, too far from black text to be "like" it. Any two dark colours are now alike.
 - Patterns, gradients and masks had one stand-in colour, thin pens were ignored, and only a few signs counted as black squares. They are now drawn aside and sampled.
 - In Word, a shape with words of its own passed for a text box, but `(b)(6)` is the usual label of a redaction. Without a layout nothing tells what a shape meets, so any in front of the text now fails its file.
+
+## Typed over, hatched, squeezed and cut off
+
+That test left out whatever was a letter itself, or a pen under half a point, and three points could fall between a hatching's lines. Word's reader looked only at colours.
+
+| Kind | Now | Rejected |
+| --- | --- | --- |
+| Thin strokes and fills | They are half a point wide, as a viewer draws them. A letter near anything is tested at 34 points, and covered at 45% | |
+| A stretched or blotted letter | Every letter's outline is paint like any other | A list of signs that are bars |
+| Typing over | Letters of a like size may take 11% of the points, for two letters of a line | The 45%, which an `x` never reaches |
+| A court's stamp on a header, or on another stamp | In the margins, such words are left out with a warning | Refusing, which failed 2 of `x-ray`'s 27 filings |
+| A Word run's properties | A list of harmless ones, and bounds for width, spacing, position and edges. Any other refuses | |
+| Rows, text boxes and frames of a fixed height | Lines are counted by usual widths of letters | Refusing all of them. Forms are full of them |
+
+Files that loaded before, and still do. The rules were changed after each of the first three rows had been run. After the last, only outlined white letters were mended.
+
+| Files | PDF | Word | Newly refused |
+| --- | --- | --- | --- |
+| The courts' files above, and the tests of pdfplumber and Apache POI | 682 of 685 | 141 of 141 | Two that are overprinted, and a sheet of music. None is a court's |
+| Pandoc's tests, and court forms from Suffolk LIT Lab | 15 of 15 | 123 of 123 | |
+| Those Word files, saved as PDF by LibreOffice | 241 of 242 | | A diagram whose words lie on each other |
+| docx4j's tests, and more court forms | 24 of 24 | 1,339 of 1,345 | Six that were made to test patterns and unknown properties |
+
+Of 144 made-up secrets in four fonts, typed over with nine fillers, 133 refuse their file. Nine of the rest are under `*` or `/`, and two are the name `Li` under one wide letter.
+Reading LibreOffice's files took twice the CPU in a debug build. On the first row the difference was lost in the machine's noise.
+
+Wrong guesses: a watermark's letters are "typed over" by the text, unless sizes are compared both ways. Italic `i` and `l` reach over their neighbours, and Arabic vowels over their letters.
+A formula's run has two sets of properties, and only the first had been read, so a hidden formula was stored.
+
+Not done: a Word theme's colours are taken as the file has cached them, a table style's banded rows are not resolved, and a row that is barely too low can pass.
 
 ## The text's form
 

@@ -40,6 +40,18 @@ pub enum Fault {
     )]
     Covered(Places),
     #[error(
+        "{0}: text is typed over, as after a failed redaction. Have it removed, or give --allow-gaps to leave it out"
+    )]
+    TypedOver(Places),
+    #[error(
+        "{0}: text is squeezed together, or may be cut off by its line, row or box. Give it room, or give --allow-gaps to leave it out"
+    )]
+    Cramped(Places),
+    #[error(
+        "{0}: text has a pattern or an effect that may hide it. Clear its formatting, or give --allow-gaps to leave it out"
+    )]
+    Styled(Places),
+    #[error(
         "{0}: scanned or a picture, with no text to read. Run OCR on the file, or give --allow-gaps to do without"
     )]
     Scanned(Places),

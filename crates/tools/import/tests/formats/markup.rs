@@ -310,6 +310,15 @@ fn text_that_stands_out_from_its_background_is_taken() {
 }
 
 #[test]
+#[should_panic(expected = "it is refused although it covers nothing")]
+fn a_placed_box_that_is_far_from_all_text_is_taken() {
+    let html =
+        "<p>Shown</p><div style='position:absolute;top:900px;width:9px;height:9px;background:black'></div>";
+    assert_eq!(each("/text", "f.html", html, "--keep-hidden"), json!(["Shown"]));
+    assert!(read("f.html", html, &[]).is_ok(), "it is refused although it covers nothing");
+}
+
+#[test]
 fn text_under_another_element_is_refused() {
     assert_hidden(&[
         "<p>Jane</p><div style='position:absolute;top:0;width:99em;height:9em;background:black'></div>",

@@ -32,6 +32,71 @@ fn scan(has_ink: bool) -> String {
     format!("q 612 0 0 792 0 0 cm BI /W 306 /H 1 /BPC 8 /CS /G /F /AHx ID {pixels}> EI Q\n")
 }
 
+/// Lines at each step of the height of [`BAR`].
+fn hatching(step: f32, line: impl Fn(f32) -> String) -> String {
+    (0..(14.0 / step) as u8).map(|it| line(696.0 + step * f32::from(it))).collect()
+}
+
+#[test]
+fn text_that_is_typed_over_refuses_its_file_and_is_never_given() {
+    let (secret, over) = (secret(), |text| line(200, 700, 12, text));
+    let underscores = hatching(0.5, |y| format!("BT /F 12 Tf 198 {y} Td (________) Tj ET "));
+    for content in [
+        format!("{secret} {}", over("XXXXX")),
+        format!("{} {secret}", over("xxxxxxx")),
+        format!("{secret} {}", over("#######")),
+        format!("{secret} {}", over("a minor")),
+        format!("{secret} 1 0 0 rg {}", over("SEALED")),
+        format!("{secret} {underscores}"),
+        format!("{} {}", over("1 2 3 4"), over("x x x x")),
+        "BT /F 12 Tf -5 Tc 200 700 Td (Zebulon) Tj ET".into(),
+        "BT /F 12 Tf 200 700 Td [(Z) 611 (X) 111 (e) 444 (x) -56 (b) 500 (x) (u) 500 (x) (lon)] TJ ET".into(),
+    ] {
+        let file = pdf([public().into(), format!("{} {content}", public()).into()]);
+        let refusal = read(file.clone(), Leniency::default()).expect_err(&content).to_string();
+        assert!(refusal.starts_with("page 2: text is typed over"), "{refusal}");
+        let rest = read(file, GAPS).unwrap();
+        assert_eq!(
+            rest.text
+                .replace("The informant is", "")
+                .replace("SEALED", "")
+                .matches(char::is_alphanumeric)
+                .count(),
+            0,
+            "{rest:?}"
+        );
+    }
+}
+
+#[test]
+fn letters_that_meet_and_stay_readable_refuse_nothing() {
+    for other in [
+        line(200, 700, 12, "________"),
+        line(200, 700, 12, "-----------"),
+        format!("0.85 g {} 0 g", line(190, 690, 60, "DRAFT")),
+        line(206, 700, 12, "/"),
+        line(200, 709, 12, "gypsy jury"),
+    ] {
+        assert!(text(format!("{other} {}", secret())).contains("Zebulon"), "{other}");
+    }
+    let watermark = format!("0.85 g {} 0 g ", line(72, 690, 60, "DRAFT"));
+    let prose = String::from_iter((0..4).map(|it| line(72, 690 + 12 * it, 12, &"Zebulon ".repeat(6))));
+    assert_eq!(text(watermark + &prose).matches("Zebulon").count(), 24);
+    for style in ["2 Tr 0.4 w", "1 Tr 0 w", "50 Tz", "-0.6 Tc"] {
+        assert_eq!(text(format!("{style} {}", secret())), "Zebulon", "{style}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a map fails like a scan")]
+fn a_page_that_is_mostly_a_picture_is_taken() {
+    let map =
+        "q 400 0 0 500 100 150 cm BI /W 2 /H 2 /BPC 8 /CS /RGB /F /AHx ID 2060c040a040e0d0902060c0> EI Q";
+    let page = format!("{} {map}", line(100, 670, 12, "Appendix A. The disputed boundary"));
+    assert!(text_of(page.clone(), GAPS).unwrap().contains("boundary"));
+    assert!(text_of(page, Leniency::default()).is_ok(), "a map fails like a scan");
+}
+
 #[test]
 fn covered_text_refuses_its_file_names_its_page_and_is_never_given() {
     let (public, secret) = (public(), secret());
@@ -45,6 +110,14 @@ fn covered_text_refuses_its_file_names_its_page_and_is_never_given() {
             "{secret} 1.5 w {}",
             String::from_iter((696..710).map(|y| format!("198 {y} m 268 {y} l S ")))
         ),
+        format!("{secret} 0 w {}", hatching(0.3, |y| format!("198 {y} m 268 {y} l S "))),
+        format!("{secret} 0.1 w {}", hatching(0.7, |y| format!("198 {} m 268 {} l S ", y - 2.0, y + 2.0))),
+        format!("{secret} {}", hatching(0.6, |y| format!("198 {y} 70 0.05 re f "))),
+        format!("{secret} BT /F 24 Tf 3500 Tz 113 695 Td (l) Tj ET"),
+        format!("BT /F 1 Tf 300 0 0 300 180 633 Tm (-) Tj ET {secret}"),
+        format!("{secret} 1 g BT /F 1 Tf 300 0 0 300 180 633 Tm (-) Tj ET"),
+        format!("{secret} 1 Tr 16 w {}", line(200, 702, 12, "..............")),
+        format!("2 Tr 9 w {secret}"),
         format!("{secret} BT /Signs 20 Tf -2 Tc 197 697 Td (nnnnn) Tj ET"),
         format!("{secret} 1 g {BAR} re f"),
         format!("{secret} 1 0 0 rg {BAR} re f"),
@@ -72,6 +145,7 @@ fn covered_text_refuses_its_file_names_its_page_and_is_never_given() {
     let annotated = [
         "/Subtype /Square /Rect [198 696 268 710] /C [0] /BS << /W 7 >>",
         "/Subtype /Redact /Rect [198 696 268 710]",
+        "/Subtype /Ink /Rect [0 0 1 1] /InkList [[198 701 268 701 198 703 268 703 198 705 268 705]] /C [0]",
         "/Subtype /Square /Rect [198 696 268 710] /IC [0 0 0]",
         "/Subtype /Highlight /Rect [0 0 1 1] /QuadPoints [198 710 268 710 198 696 268 696] /C [0]",
         "/Subtype /Ink /Rect [0 0 1 1] /InkList [[198 703 268 703]] /BS << /W 14 >> /C [0 0 0]",
@@ -130,6 +204,9 @@ fn text_that_nobody_sees_is_left_out_with_a_warning() {
         format!("0 0 10 10 re W n {secret}"),
         line(700, 700, 12, "Zebulon"),
         line(200, 700, 1, "Zebulon"),
+        format!("2 Tz {secret}"),
+        line(200, 770, 12, "Zebulon") + &line(200, 770, 12, "Docket 12"),
+        format!("{secret} 1 g {secret}"),
         format!("3 Tr {secret} q 70 0 0 14 198 696 cm BI /W 1 /H 1 /BPC 8 /CS /G /F /AHx ID ff> EI Q"),
     ] {
         let document = read(pdf([format!("{} {unseen}", public()).into()]), Leniency::default()).unwrap();

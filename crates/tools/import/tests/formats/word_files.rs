@@ -184,3 +184,113 @@ fn a_text_box_is_read_once_and_a_shape_that_may_hide_text_refuses_the_file() {
         assert!(text(xml.clone()).unwrap_err().contains("a filled shape"), "{xml}");
     }
 }
+
+fn row(properties: &str, cells: &[(&str, &str)]) -> String {
+    let cell = |(own, content): &(&str, &str)| {
+        format!(r#"<w:tc><w:tcPr><w:tcW w:w="2880" w:type="dxa"/>{own}</w:tcPr>{content}</w:tc>"#)
+    };
+    format!("<w:tr><w:trPr>{properties}</w:trPr>{}</w:tr>", String::from_iter(cells.iter().map(cell)))
+}
+
+fn exactly(twips: u32) -> String {
+    format!(r#"<w:trHeight w:val="{twips}" w:hRule="exact"/>"#)
+}
+
+fn table(rows: &[String]) -> String {
+    format!("<w:tbl>{}</w:tbl>", rows.concat())
+}
+
+fn text_box(body: &str, content: &str) -> String {
+    let shape =
+        format!("<wsp><txbx><w:txbxContent>{content}</w:txbxContent></txbx><bodyPr>{body}</bodyPr></wsp>");
+    format!(r#"<w:p><w:r><inline><extent cx="1800000" cy="200000"/>{shape}</inline></w:r></w:p>"#)
+}
+
+#[test]
+fn text_that_is_squeezed_cut_off_or_on_a_dark_pattern_refuses_the_file_and_is_never_given() {
+    let (secret, styled) = (paragraph("", "Zebulon"), |it| format!("<w:p>{}</w:p>", run(it, "Zebulon")));
+    let (two, long) =
+        (paragraph("", "Fee") + &secret, paragraph("", &("The informant is ".repeat(4) + "Zebulon")));
+    let old_box = format!(
+        r#"<shape style="width:2in;height:9pt"><textbox><w:txbxContent>{two}</w:txbxContent></textbox></shape>"#
+    );
+    let cramped = [
+        styled(r#"<w:w w:val="1"/>"#),
+        styled(r#"<w:spacing w:val="-100"/>"#),
+        styled(r#"<w:fitText w:val="20"/>"#),
+        styled(r#"<w:position w:val="3000"/>"#),
+        paragraph(r#"<w:spacing w:line="20" w:lineRule="exact"/>"#, "Zebulon"),
+        paragraph(r#"<w:spacing w:line="20" w:lineRule="auto"/>"#, "Zebulon"),
+        paragraph(r#"<w:ind w:left="-5in"/>"#, "Zebulon"),
+        paragraph(r#"<w:framePr w:h="20" w:hRule="exact"/>"#, "Zebulon"),
+        table(&[row(&exactly(20), &[("", &secret)])]),
+        table(&[row(&exactly(280), &[("", &two)])]),
+        table(&[row(&exactly(280), &[("", &long)])]),
+        table(&[row(&exactly(280), &[("", &table(&[row("", &[("", &two)])]))])]),
+        table(&[row("", &[(r#"<w:vMerge w:val="restart"/>"#, "")]), row("", &[("<w:vMerge/>", &secret)])]),
+        text_box("", &two),
+        format!("<w:p><w:r><w:pict>{old_box}</w:pict></w:r></w:p>"),
+    ];
+    let patterned = [
+        styled(r#"<w:shd w:val="diagCross" w:color="000000" w:fill="FFFFFF"/>"#),
+        styled(r#"<w:shd w:val="pct60" w:color="auto"/>"#),
+        paragraph(r#"<w:shd w:val="horzStripe" w:color="auto" w:fill="auto"/>"#, "Zebulon"),
+        table(&[row("", &[(r#"<w:shd w:val="vertStripe"/>"#, &secret)])]),
+        styled(r#"<w:textOutline w:w="90000"/>"#),
+        styled("<w:somethingNew/>"),
+    ];
+    for (bodies, cause) in [(&cramped[..], "is squeezed"), (&patterned, "has a pattern")] {
+        for body in bodies {
+            let file = docx(&(paragraph("", "Public.") + body), &[]);
+            let refusal = read(file.clone(), Leniency::default()).expect_err(body).to_string();
+            assert!(refusal.starts_with("paragraph ") && refusal.contains(cause), "{refusal}: {body}");
+            let rest = read(file, Leniency { allow_gaps: true, accept_changes: false }).unwrap();
+            assert!(
+                rest.has_gaps && rest.text.starts_with("Public.") && !rest.text.contains("Zeb"),
+                "{body}"
+            );
+        }
+    }
+    let formula = |own: &str| {
+        format!(r#"<oMath><r><rPr><sty val="b"/></rPr><w:rPr>{own}</w:rPr><t>Zebulon</t></r></oMath>"#)
+    };
+    assert_eq!(after_public(&formula(""), &[]).unwrap().text, "Public.\n\nZebulon");
+    assert_eq!(after_public(&formula("<w:vanish/>"), &[]).unwrap().text, "Public.");
+    let adjusted = run("", "Zebu") + &run(r#"<w:spacing w:val="-100"/>"#, "l") + &run("", "on");
+    assert_eq!(after_public(&adjusted, &[]).unwrap().text, "Public.\n\nZebulon");
+    for hidden in [r#"<w:sz w:val="1pt"/>"#, "<w:textFill><w:noFill/></w:textFill>"] {
+        assert_eq!(after_public(&run(hidden, "Zebulon"), &[]).unwrap().text, "Public.", "{hidden}");
+    }
+    for body in [
+        styled(r#"<w:w w:val="80"/><w:spacing w:val="-10"/><w:position w:val="6"/><w:fitText w:val="700"/>"#),
+        styled(r#"<w:shd w:val="pct15" w:color="auto"/>"#),
+        styled(
+            r#"<w:color w:val="FFFFFF"/><textOutline w="9000"><solidFill><srgbClr val="0000FF"/></solidFill></textOutline>"#,
+        ),
+        paragraph(
+            r#"<w:shd w:val="thinDiagStripe"/><w:spacing w:line="200" w:lineRule="exact"/>"#,
+            "Zebulon",
+        ),
+        paragraph(r#"<w:shd w:val="clear" w:fill="000000"/>"#, "Zebulon"),
+        table(&[row(&exactly(280), &[("", &(secret.clone() + "<w:p/><w:p/>"))])]),
+        table(&[row(r#"<w:trHeight w:val="20"/>"#, &[("", &two)])]),
+        table(
+            &[r#"<w:vMerge w:val="restart"/>"#, "<w:vMerge/>"]
+                .map(|it| row(&exactly(280), &[(it, if it.contains("val") { &two } else { "" })])),
+        ),
+        text_box("<spAutoFit/>", &two),
+    ] {
+        assert!(read(docx(&body, &[]), Leniency::default()).expect(&body).text.contains("Zebulon"), "{body}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a signature fails its file")]
+fn a_picture_in_front_of_empty_lines_is_taken() {
+    let place = r#"<positionV relativeFrom="paragraph"><posOffset>0</posOffset></positionV>"#;
+    let picture =
+        format!(r#"<w:r><anchor>{place}<extent cx="900000" cy="200000"/><wrapNone/><pic/></anchor></w:r>"#);
+    let file = docx(&format!("{}<w:p>{picture}</w:p><w:p/><w:p/>", paragraph("", "So ordered.")), &[]);
+    assert!(read(file.clone(), Leniency { allow_gaps: false, accept_changes: true }).is_ok());
+    assert!(read(file, Leniency::default()).is_ok(), "a signature fails its file");
+}

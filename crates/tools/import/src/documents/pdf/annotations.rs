@@ -2,7 +2,7 @@
 //! look to the viewer.
 
 use hayro_interpret::{
-    BlendMode, FillRule,
+    BlendMode,
     hayro_syntax::{
         object::{Array, Dict, Name},
         page::Page,
@@ -17,7 +17,7 @@ pub fn coats(page: &Page, to_page: Affine) -> Vec<Coat> {
     let all = page.raw().get::<Array>(b"Annots").unwrap_or_default();
     let painted = all.filter_iter::<Dict>().filter_map(|annotation| paint(&annotation, to_page));
     let coats = painted.flat_map(|(areas, ink)| areas.into_iter().map(move |area| (area, ink)));
-    coats.map(|(area, ink)| Coat { area, clip: Clip::default(), ink, picture: None }).collect()
+    coats.map(|(area, ink)| Coat { area, clip: Clip::default(), ink, picture: None, letter: None }).collect()
 }
 
 fn paint(annotation: &Dict, to_page: Affine) -> Option<(Vec<Area>, Ink)> {
@@ -40,7 +40,7 @@ fn paint(annotation: &Dict, to_page: Affine) -> Option<(Vec<Area>, Ink)> {
             Some((whole()?, ink(b"IC", BlendMode::Normal)?))
         }
         b"Square" | b"Circle" => {
-            let (width, outer) = (pen_width(annotation)?, whole()?[0].bounds);
+            let (width, outer) = (pen_width(annotation), whole()?[0].bounds);
             let Rect { x0, y0, x1, y1 } = outer.inset(-width / 2.0);
             let corners = [(x0, y0), (x1, y0), (x1, y1), (x0, y1), (x0, y0)].map(Point::from);
             Some((vec![outline(&corners, width)], ink(b"C", BlendMode::Normal)?))
@@ -50,7 +50,7 @@ fn paint(annotation: &Dict, to_page: Affine) -> Option<(Vec<Area>, Ink)> {
             let drawn = annotation.get::<Array>(b"InkList").unwrap_or_default();
             let drawn = drawn.filter_iter::<Array>().map(|numbers| self::points(&numbers, to_page));
             let strokes = drawn.chain(points(b"L")).chain(points(b"Vertices"));
-            let width = pen_width(annotation)?;
+            let width = pen_width(annotation);
             Some((strokes.map(|stroke| outline(&stroke, width)).collect(), ink(b"C", BlendMode::Normal)?))
         }
         _ => None,
@@ -73,9 +73,9 @@ fn colour(parts: &Array) -> Option<Colour> {
     }
 }
 
-fn pen_width(annotation: &Dict) -> Option<f64> {
+fn pen_width(annotation: &Dict) -> f64 {
     let in_border = || annotation.get::<Array>(b"Border")?.filter_iter::<f64>().nth(2);
-    annotation.get::<Dict>(b"BS").and_then(|style| style.get(b"W")).or_else(in_border)
+    annotation.get::<Dict>(b"BS").and_then(|style| style.get(b"W")).or_else(in_border).unwrap_or(1.0)
 }
 
 fn outline(points: &[Point], width: f64) -> Area {
@@ -83,8 +83,5 @@ fn outline(points: &[Point], width: f64) -> Area {
     for (place, &point) in points.iter().enumerate() {
         if place == 0 { path.move_to(point) } else { path.line_to(point) }
     }
-    Area::new(
-        &kurbo::stroke(path, &kurbo::Stroke::new(width), &kurbo::StrokeOpts::default(), 0.25),
-        FillRule::NonZero,
-    )
+    Area::stroked(&path, kurbo::Stroke::new(width), Affine::IDENTITY)
 }

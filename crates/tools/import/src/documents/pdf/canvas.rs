@@ -12,7 +12,7 @@ use std::{
 use hayro_interpret::{
     BlendMode, CacheKey, ClipPath, Context, Device, DrawMode, DrawProps, FillRule, Image, ImageDrawProps,
     InterpreterCache, InterpreterSettings, InterpreterWarning, Paint, SoftMask, TransformExt,
-    font::{Glyph, GlyphRun},
+    font::{Glyph, GlyphRun, PositionedGlyph},
     hayro_cmap::BfString,
     hayro_syntax::page::Page,
     interpret_page,
@@ -21,7 +21,7 @@ use hayro_interpret::{
 
 use super::{
     annotations,
-    coats::{Area, Clip, Coat, Ink, Picture},
+    coats::{Area, Clip, Coat, Ink, LEAST_PEN_POINTS, Picture},
     samples::{Mask, is_block, mean_of},
 };
 use crate::{documents::Colour, source::markup::Font};
@@ -30,8 +30,8 @@ use crate::{documents::Colour, source::markup::Font};
 const UNKNOWN_COLOUR: Colour = Colour([0.6, 0.4, 0.6]);
 /// A thicker line is no rule.
 const RULE_POINTS: f64 = 2.5;
-/// Nobody scribbles words out with a thinner pen.
-const LEAST_PEN_POINTS: f64 = 0.5;
+/// A letter that is traced with a wider pen is a blot, in shares of the font's size. Bold type needs a thirtieth.
+const WIDEST_LETTER_PEN: f64 = 0.15;
 
 #[derive(Clone)]
 pub struct Letter {
@@ -43,11 +43,15 @@ pub struct Letter {
     pub advance: Vec2,
     /// As long as the font's size.
     pub up: Vec2,
+    /// The least width of the font's square, in any direction. It is below the size if the letter is squeezed or leans.
+    pub breadth: f64,
     /// None for one that is not drawn, as OCR writes them.
     pub ink: Option<Ink>,
     pub clip: Clip,
     /// How many coats were painted before it.
     pub coats_below: usize,
+    /// Found later, by [`super::sight`].
+    pub is_typed_over: bool,
 }
 
 impl Letter {
@@ -61,6 +65,11 @@ impl Letter {
 
     pub fn is_drawn(&self) -> bool {
         self.ink.is_some_and(|ink| ink.opacity >= 0.01)
+    }
+
+    /// Whether it takes no room and belongs on another letter, as an Arabic vowel does.
+    pub fn is_mark(&self) -> bool {
+        !self.text.is_ascii() && self.advance.length() < 0.05 * self.size()
     }
 
     pub fn is_spelled(&self) -> bool {
@@ -84,6 +93,7 @@ pub struct Canvas {
     /// By the library's keys.
     masks: HashMap<u128, Rc<Mask>>,
     blocks: HashMap<u128, bool>,
+    outlines: HashMap<u128, BezPath>,
     curved_shapes: usize,
 }
 
@@ -132,8 +142,13 @@ impl Canvas {
     fn pictures(&self) -> impl Iterator<Item = Rect> {
         self.coats
             .iter()
-            .filter(|coat| coat.picture.is_some())
+            .filter(|coat| coat.picture.is_some() && coat.letter.is_none())
             .map(|coat| coat.area.bounds.intersect(self.bounds))
+    }
+
+    /// The page without its top and bottom margins.
+    pub fn body(&self) -> Rect {
+        self.bounds.inflate(0.0, -0.09 * self.bounds.height())
     }
 
     pub fn pictured_share(&self) -> f64 {
@@ -144,13 +159,17 @@ impl Canvas {
         self.curved_shapes
     }
 
-    /// Whether more than specks differ from the paper.
+    /// Whether, letters aside, more than specks differ from the paper.
     pub fn has_ink(&self, within: Rect) -> bool {
         const STEPS: u32 = 200;
+        let coats = Vec::from_iter(self.coats.iter().filter(|coat| coat.letter.is_none()));
         let colour = |step: u32| {
             let [x, y] = [step % STEPS, step / STEPS].map(|it| f64::from(it) / f64::from(STEPS));
             let point = within.origin() + Vec2::new(x * within.width(), y * within.height());
-            self.colour_at(point, Colour::WHITE)
+            coats
+                .iter()
+                .filter_map(|coat| coat.ink_at(point))
+                .fold(Colour::WHITE, |below, ink| ink.over(below))
         };
         (0..STEPS * STEPS).filter(|&step| colour(step).0.iter().any(|&part| part < 0.7)).nth(15).is_some()
     }
@@ -169,7 +188,53 @@ impl Canvas {
     }
 
     fn paint(&mut self, area: Area, ink: Ink, picture: Option<Picture>) {
-        self.coats.push(Coat { area, clip: self.clip.clone(), ink, picture });
+        self.coats.push(Coat { area, clip: self.clip.clone(), ink, picture, letter: None });
+    }
+
+    /// Paints the shape of the letter that was added last, since it may cover others.
+    fn paint_letter<'a>(
+        &mut self,
+        glyph: &PositionedGlyph<'a>,
+        key: u128,
+        props: &DrawProps<'a>,
+        mode: &DrawMode,
+    ) {
+        let (place, first) = (self.letters.len() - 1, self.coats.len());
+        let Letter { ink: Some(ink), up, .. } = self.letters[place] else { return };
+        let mut blot = None;
+        match &**glyph {
+            Glyph::Outline(shape) => {
+                let outline = self.outlines.entry(key).or_insert_with(|| shape.outline());
+                if outline.is_empty() {
+                    return;
+                }
+                let placed = props.transform * glyph.transform() * &*outline;
+                let pen = match mode {
+                    DrawMode::Stroke(pen) | DrawMode::FillAndStroke(_, pen) => f64::from(pen.line_width),
+                    _ => 0.0,
+                };
+                let width = pen * props.transform.spectral_norm();
+                let traced = (width > 0.0)
+                    .then(|| Area::stroked(&placed, kurbo::Stroke::new(width), Affine::IDENTITY));
+                if !matches!(mode, DrawMode::Stroke(_)) {
+                    self.paint(Area::new(&placed, FillRule::NonZero), ink, None);
+                }
+                match traced {
+                    Some(traced) if width <= WIDEST_LETTER_PEN * up.length() => self.paint(traced, ink, None),
+                    traced => blot = traced,
+                }
+            }
+            Glyph::Type3(drawing) => {
+                let mut aside =
+                    Self { clip: self.clip.clone(), groups: self.groups.clone(), ..Self::aside() };
+                drawing.interpret(&mut aside, props.transform, glyph.transform(), &props.paint);
+                self.coats.append(&mut aside.coats);
+            }
+        }
+        self.coats[first..].iter_mut().for_each(|coat| coat.letter = Some(place));
+        if let Some(blot) = blot {
+            self.paint(blot, ink, None);
+        }
     }
 }
 
@@ -190,14 +255,17 @@ impl<'a> Device<'a> for Canvas {
             };
             self.curved_shapes += placed.subpaths().filter(is_curved).count();
             self.paint(Area::new(&placed, *rule), ink, None);
+            let boxes = placed.subpaths().map(|part| part.bounding_box());
+            for line in
+                boxes.filter(|it| it.size().min_side() < LEAST_PEN_POINTS && it.size().max_side() > 1.0)
+            {
+                let least = Rect::from_center_size(line.center(), (LEAST_PEN_POINTS, LEAST_PEN_POINTS));
+                self.paint(Area::of(line.union(least)), ink, None);
+            }
         }
-        if let DrawMode::Stroke(pen) | DrawMode::FillAndStroke(_, pen) = mode
-            && f64::from(pen.line_width) * props.transform.spectral_norm() >= LEAST_PEN_POINTS
-        {
+        if let DrawMode::Stroke(pen) | DrawMode::FillAndStroke(_, pen) = mode {
             let style = kurbo::Stroke::new(pen.line_width.into()).with_caps(pen.line_cap);
-            let tolerance = 0.25 / props.transform.spectral_norm();
-            let outline = kurbo::stroke(path, &style, &kurbo::StrokeOpts::default(), tolerance);
-            self.paint(Area::new(&(props.transform * outline), FillRule::NonZero), ink, None);
+            self.paint(Area::stroked(path, style, props.transform), ink, None);
         }
     }
 
@@ -244,16 +312,27 @@ impl<'a> Device<'a> for Canvas {
                 masks.iter().map(|mask| mask.opacity_at(origin + advance / 2.0 + up * 0.3)).product();
             let ink = ink.map(|ink| Ink { opacity: ink.opacity * shown, ..ink });
             let (clip, coats_below) = (self.clip.clone(), self.coats.len());
-            self.letters.push(Letter { text, origin, advance, up, ink, clip, coats_below });
+            let breadth = match &**glyph {
+                Glyph::Outline(_) if ink.is_some() => {
+                    EM * placed.determinant().abs() / placed.spectral_norm()
+                }
+                _ => up.length().max(2.0 * advance.length()),
+            };
+            self.letters.push(Letter {
+                text,
+                origin,
+                advance,
+                up,
+                breadth,
+                ink,
+                clip,
+                coats_below,
+                is_typed_over: false,
+            });
+            self.paint_letter(glyph, key, &props, mode);
         }
         let is_drawing = matches!(run.glyphs().first().map(|it| &**it), Some(Glyph::Type3(_)));
         fit(&mut self.letters[first..], &widths, is_drawing);
-        let blocks = self.letters[first..].iter().filter(|letter| letter.text == BLOCK);
-        for (block, ink) in Vec::from_iter(
-            blocks.filter_map(|it| Some((Rect::from_points(it.origin, it.at(1.0, 0.7)), it.ink?))),
-        ) {
-            self.paint(Area::of(block), ink, None);
-        }
     }
 
     fn draw_image(&mut self, image: Image<'a, '_>, props: ImageDrawProps<'a>) {
@@ -304,7 +383,7 @@ impl<'a> Device<'a> for Canvas {
     }
 }
 
-const BLOCK: &str = "■";
+pub const BLOCK: &str = "■";
 /// A glyph's units to the font's size.
 const EM: f64 = 1000.0;
 

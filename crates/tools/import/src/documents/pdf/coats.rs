@@ -1,13 +1,16 @@
-//! What a page paints besides letters, and the colour that this leaves at a point.
+//! What a page paints, and the colour that this leaves at a point.
 
 use std::rc::Rc;
 
 use hayro_interpret::{
     BlendMode, FillRule, ImageData, LumaData,
-    kurbo::{Affine, BezPath, Point, Rect, Shape},
+    kurbo::{Affine, BezPath, Point, Rect, Shape, Stroke, StrokeOpts, stroke},
 };
 
 use crate::documents::Colour;
+
+/// Viewers draw a thinner line about this wide, since it gets at least a pixel.
+pub const LEAST_PEN_POINTS: f64 = 0.5;
 
 /// A filled outline, in the page's points.
 pub struct Area {
@@ -29,6 +32,17 @@ impl Area {
 
     pub fn of(rect: Rect) -> Self {
         Self::new(&rect.to_path(0.1), FillRule::NonZero)
+    }
+
+    /// What a pen covers. Its width and the path are in the units that `to_page` converts.
+    pub fn stroked(path: &BezPath, pen: Stroke, to_page: Affine) -> Self {
+        let (scale, options) = (to_page.spectral_norm(), StrokeOpts::default());
+        let outline = if pen.width * scale >= LEAST_PEN_POINTS {
+            to_page * stroke(path, &pen, &options, 0.25 / scale)
+        } else {
+            stroke(&(to_page * path), &Stroke { width: LEAST_PEN_POINTS, ..pen }, &options, 0.25)
+        };
+        Self::new(&outline, FillRule::NonZero)
     }
 
     fn has(&self, point: Point) -> bool {
@@ -117,6 +131,8 @@ pub struct Coat {
     pub clip: Clip,
     pub ink: Ink,
     pub picture: Option<Picture>,
+    /// The place of the letter whose shape this is.
+    pub letter: Option<usize>,
 }
 
 impl Coat {

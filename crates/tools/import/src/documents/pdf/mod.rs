@@ -4,6 +4,7 @@ mod annotations;
 mod canvas;
 mod coats;
 mod layout;
+mod overprints;
 mod samples;
 mod sight;
 mod words;
@@ -43,7 +44,7 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
     })?;
     check_catalog(&pdf)?;
     let (cache, mut pages) = (InterpreterCache::new(), Vec::new());
-    let [mut covered, mut scanned, mut unspelled, mut unseen] = [const { Vec::new() }; 4];
+    let [mut covered, mut typed_over, mut scanned, mut unspelled, mut unseen] = [const { Vec::new() }; 5];
     for (number, page) in (1..).zip(pdf.pages().iter()) {
         if !is_whole(page) {
             return Err(Fault::Damaged(format!("page {number} can't be decoded")));
@@ -51,6 +52,7 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
         let canvas = Canvas::of(page, &cache);
         let mut seen = see(&canvas);
         covered.extend(is_telling(&seen.covered).then_some(number));
+        typed_over.extend(is_telling(&seen.typed_over).then_some(number));
         unseen.extend(is_telling(&seen.unseen).then_some(number));
         if is_unspelled(&canvas, &seen) {
             unspelled.push(number);
@@ -61,8 +63,9 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
         pages.push(layout::text(seen.words, &canvas));
     }
 
-    let gaps: [(_, fn(_) -> _, _); 3] = [
+    let gaps: [(_, fn(_) -> _, _); 4] = [
         (covered, Fault::Covered, "the covered text of"),
+        (typed_over, Fault::TypedOver, "the overprinted text of"),
         (scanned, Fault::Scanned, "the scanned"),
         (unspelled, Fault::Unspelled, "the unreadable"),
     ];
@@ -113,7 +116,7 @@ fn is_unspelled(canvas: &Canvas, seen: &Seen) -> bool {
 }
 
 fn is_scan(canvas: &Canvas, seen: &Seen) -> bool {
-    let body = canvas.bounds.inflate(0.0, -0.09 * canvas.bounds.height());
+    let body = canvas.body();
     let letters =
         seen.words.iter().flat_map(|word| &word.letters).filter(|letter| body.contains(letter.origin));
     !seen.has_ocr

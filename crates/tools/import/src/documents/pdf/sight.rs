@@ -1,24 +1,40 @@
 //! Decides which of a page's letters can be seen.
 //!
 //! A letter is seen if the page's colour at its place would differ without it. That one test covers boxes, marker pens, pictures,
-//! and text in the colour of its background. The words that OCR adds to a scan are never seen themselves, and count where the scan
-//! shows some writing.
+//! hatching, letters that are blown up into bars, and text in the colour of its background. Far less ink makes a word unreadable if it
+//! is that of other letters of its size, so those are counted apart. The words that OCR adds to a scan are never seen themselves, and
+//! count where the scan shows some writing.
 
-use hayro_interpret::kurbo::Point;
+use hayro_interpret::kurbo::{Point, Rect};
 
 use super::{
-    canvas::{Canvas, Letter},
-    coats::Coat,
+    canvas::{BLOCK, Canvas, Letter},
+    coats::{Coat, Ink},
+    overprints::{are_neighbours, copies, copy_reach, forgive_lone_letters},
     words::{Word, words},
 };
 use crate::documents::Colour;
 
-/// Where a letter is tested, in shares of its font's size above the baseline. A line that strikes it through meets one at most.
-const HEIGHTS: [f64; 3] = [0.1, 0.28, 0.46];
-/// The places lie on a slant, so that the same holds for a table's upright line.
-const SLANT: f64 = 0.6;
+/// A letter is tested at so many points, of which no two are in line, so that no hatching can fall between them.
+const POINTS: usize = 34;
+/// So many do, if nothing else is painted near it.
+const FEW_POINTS: usize = 3;
+/// They lie between these heights above the baseline, in shares of the font's size.
+const HEIGHTS: (f64, f64) = (0.04, 0.52);
+/// They are spread at least this wide, so that a table's upright line covers no narrow letter.
+const LEAST_SPREAD: f64 = 0.45;
+/// A letter is covered if this share of its points is. A double line through it takes a quarter.
+const COVERED_SHARE: f64 = 0.45;
+/// It is typed over if other letters take this share. An `x` takes a quarter.
+const TYPED_SHARE: f64 = 0.11;
+/// A letter that is so many times larger than another is to it a shape like any other, as a watermark is, and the other way round.
+const LARGE_LETTER: f64 = 2.5;
+/// One that is lower than this share of the size is a line, as when dashes strike a word out.
+const LOW_LETTER: f64 = 0.2;
 /// Nobody reads smaller type.
 const LEAST_POINTS: f64 = 1.5;
+/// Nor type that is squeezed to less than this share of its size.
+const LEAST_BREADTH: f64 = 0.2;
 /// A page that pictures fill so far may have its OCR words drawn below them.
 const WHOLE_SCAN_SHARE: f64 = 0.7;
 /// A smaller picture that lies over a scan is no part of it.
@@ -33,14 +49,18 @@ pub struct Seen {
     pub words: Vec<Word>,
     /// The letters that something has been painted over, or behind in their own colour.
     pub covered: String,
-    /// Those that are white, clear, tiny, cut off or off the page.
+    /// Those of the words that lie in the same place as other letters.
+    pub typed_over: String,
+    /// Those that are white, clear, tiny, squeezed, cut off, off the page, or stamped over in a margin.
     pub unseen: String,
     pub has_ocr: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Sight {
+pub enum Sight {
     Shown,
+    /// It is shown, but so is another letter in its place.
+    TypedOver,
     Covered,
     Unseen,
     /// It stands for what a picture shows there.
@@ -58,14 +78,16 @@ struct Strips<'a> {
 
 pub fn see(canvas: &Canvas) -> Seen {
     let strips = Strips::of(canvas);
-    let sights = Vec::from_iter(canvas.letters.iter().map(|letter| strips.sight(letter)));
+    let mut sights = Vec::from_iter((0..canvas.letters.len()).map(|place| strips.sight(place)));
     let (mut seen, mut kept) = (Seen::default(), Vec::new());
-    for ((letter, sight), is_copy) in canvas.letters.iter().zip(&sights).zip(copies(&canvas.letters, &sights))
-    {
+    let copies = copies(&canvas.letters, &sights);
+    forgive_lone_letters(&canvas.letters, &mut sights);
+    for ((letter, sight), is_copy) in canvas.letters.iter().zip(&sights).zip(copies) {
         match sight {
             _ if is_copy => {}
             _ if letter.text == " " => kept.push((letter.clone(), false)),
             Sight::Shown | Sight::Ocr => kept.push((letter.clone(), *sight == Sight::Ocr)),
+            Sight::TypedOver => kept.push((Letter { is_typed_over: true, ..letter.clone() }, false)),
             Sight::Covered => seen.covered += &letter.text,
             Sight::Unseen => seen.unseen += &letter.text,
         }
@@ -79,8 +101,14 @@ pub fn see(canvas: &Canvas) -> Seen {
     let fitting = words.iter().filter(|it| it.0 == Sight::Ocr).count();
     let is_of_other_words = 2 * words.iter().filter(|it| it.1.is_ocr && it.0 != Sight::Ocr).count() > fitting;
     for (sight, word) in words {
+        let is_typed_over = word.letters.iter().any(|letter| letter.is_typed_over);
         let text = || String::from_iter(word.letters.iter().map(|letter| &*letter.text));
         match sight {
+            // Courts stamp their numbers over a page's header, and over each other's.
+            Sight::Shown if is_typed_over && !canvas.body().contains(word.letters[0].origin) => {
+                seen.unseen += &text()
+            }
+            Sight::Shown if is_typed_over => seen.typed_over += &text(),
             Sight::Shown => seen.words.push(word),
             Sight::Ocr if !is_of_other_words => {
                 seen.has_ocr = true;
@@ -95,32 +123,22 @@ pub fn see(canvas: &Canvas) -> Seen {
     seen
 }
 
-/// Which letters repeat another in the same place, as for bold type or a shadow. One that is shown stays, and else the last.
-fn copies(letters: &[Letter], sights: &[Sight]) -> Vec<bool> {
-    let mut order = Vec::from_iter(0..letters.len());
-    let key = |place: usize| (&letters[place].text, letters[place].origin.x);
-    order.sort_unstable_by(|&one, &other| {
-        key(one).0.cmp(key(other).0).then(key(one).1.total_cmp(&key(other).1))
-    });
-    let mut is_copy = vec![false; letters.len()];
-    for (rank, &one) in order.iter().enumerate() {
-        let reach = (0.12 * letters[one].size()).min(0.5 * letters[one].advance.length());
-        let near = order[rank + 1..]
-            .iter()
-            .take_while(|&&it| key(it).0 == key(one).0 && key(it).1 - key(one).1 <= reach);
-        if let Some(&other) =
-            near.take(256).find(|&&it| letters[it].origin.distance(letters[one].origin) <= reach)
-        {
-            let merit = |place: &usize| (sights[*place] == Sight::Shown, *place);
-            let stays = if is_copy[one] || is_copy[other] {
-                usize::MAX
-            } else {
-                std::cmp::max_by_key(one, other, merit)
-            };
-            is_copy[if stays == one { other } else { one }] = true;
-        }
-    }
-    is_copy
+/// Where a letter is tested: a lattice of the golden ratio.
+fn points(letter: &Letter, count: usize) -> impl Iterator<Item = Point> {
+    let spread = (0.8 * letter.advance.length() / letter.size()).max(LEAST_SPREAD);
+    (0..count).map(move |step| {
+        let (up, along) = ((step as f64 + 0.5) / count as f64, ((step as f64 + 0.5) * 0.618_034).fract());
+        letter.at(0.5, HEIGHTS.0 + up * (HEIGHTS.1 - HEIGHTS.0))
+            + letter.up.turn_90() * ((along - 0.5) * spread)
+    })
+}
+
+fn around(points: impl Iterator<Item = Point>) -> Rect {
+    points.map(|it| Rect::from_points(it, it)).reduce(|all, it| all.union(it)).unwrap_or_default()
+}
+
+fn painted(below: Colour, inks: &[(usize, Ink)]) -> Colour {
+    inks.iter().fold(below, |below, (_, ink)| ink.over(below))
 }
 
 impl<'a> Strips<'a> {
@@ -140,53 +158,101 @@ impl<'a> Strips<'a> {
         ((y / STRIP_POINTS) as usize).min(self.coats.len() - 1)
     }
 
-    fn coats_near(&self, point: Point) -> impl Iterator<Item = (usize, &Coat)> {
-        self.coats[self.strip(point.y)].iter().map(|&place| (place, &self.canvas.coats[place]))
+    /// The places of the coats that reach into an area, in the order of painting.
+    fn coats_in(&self, area: Rect) -> Vec<usize> {
+        let near = (self.strip(area.y0)..=self.strip(area.y1)).flat_map(|strip| &self.coats[strip]).copied();
+        let mut places =
+            Vec::from_iter(near.filter(|&place| self.canvas.coats[place].area.bounds.overlaps(area)));
+        places.sort_unstable();
+        places.dedup();
+        places
     }
 
-    /// The colour that some of the coats leave at a point.
-    fn paint(&self, point: Point, below: Colour, is_wanted: impl Fn(usize) -> bool) -> Colour {
-        let inks =
-            self.coats_near(point).filter(|it| is_wanted(it.0)).filter_map(|(_, coat)| coat.ink_at(point));
-        inks.fold(below, |below, ink| ink.over(below))
+    /// What some coats paint at a point, each with its place.
+    fn inks(&self, coats: &[usize], point: Point) -> Vec<(usize, Ink)> {
+        coats.iter().filter_map(|&place| Some((place, self.canvas.coats[place].ink_at(point)?))).collect()
     }
 
-    fn sight(&self, letter: &Letter) -> Sight {
-        if letter.size() < LEAST_POINTS || !letter.size().is_finite() {
+    fn sight(&self, place: usize) -> Sight {
+        let Canvas { letters, coats, .. } = self.canvas;
+        let (letter, size) = (&letters[place], letters[place].size());
+        if !size.is_finite() || size < LEAST_POINTS || letter.breadth < LEAST_BREADTH * size {
             return Sight::Unseen;
         }
-        let sights = HEIGHTS.map(|height| {
-            self.sight_at(
-                letter,
-                letter.at(0.5, height) + letter.up.turn_90() * (height - HEIGHTS[1]) * SLANT,
-            )
-        });
-        let has = |(sight, least): &(Sight, usize)| sights.iter().filter(|it| *it == sight).count() >= *least;
-        [(Sight::Shown, 2), (Sight::Ocr, 2), (Sight::Covered, 1)]
-            .into_iter()
-            .find(has)
-            .map_or(Sight::Unseen, |it| it.0)
+        let core = around(
+            [(0.3, 0.15), (0.7, 0.15), (0.3, 0.4), (0.7, 0.4)].into_iter().map(|it| letter.at(it.0, it.1)),
+        );
+        let (mut shapes, mut typed) = (Vec::new(), Vec::new());
+        for coat in self.coats_in(around(points(letter, POINTS))) {
+            let bounds = coats[coat].area.bounds;
+            match coats[coat].letter.map(|other| &letters[other]) {
+                Some(it)
+                    if it.text == letter.text
+                        && it.origin.distance(letter.origin) <= copy_reach(letter)
+                        && it.size() < 1.2 * size => {}
+                Some(it)
+                    if it.text != BLOCK
+                        && bounds.size().max_side() < LARGE_LETTER * size
+                        && size < LARGE_LETTER * it.size() =>
+                {
+                    let is_next =
+                        coats[coat].letter.is_some_and(|other| are_neighbours(letters, place, other));
+                    typed.extend((bounds.overlaps(core) && !is_next).then_some(coat))
+                }
+                _ => shapes.push(coat),
+            }
+        }
+        let count = if shapes.is_empty() && typed.is_empty() { FEW_POINTS } else { POINTS };
+        let look = |others: &[usize]| {
+            let mut coats = [&shapes, others].concat();
+            coats.sort_unstable();
+            Vec::from_iter(points(letter, count).map(|point| self.sight_at(letter, point, &coats)))
+        };
+        let share =
+            |sights: &[Sight], sight| sights.iter().filter(|it| **it == sight).count() as f64 / count as f64;
+        let plain = look(&[]);
+        let least =
+            [(Sight::Covered, COVERED_SHARE), (Sight::Shown, 0.5), (Sight::Ocr, 0.5), (Sight::Covered, 0.3)];
+        let sight = least.into_iter().find(|it| share(&plain, it.0) >= it.1).map_or(Sight::Unseen, |it| it.0);
+        if typed.is_empty() || letter.is_mark() || !matches!(sight, Sight::Shown | Sight::Ocr) {
+            return sight;
+        }
+        let taken = |typed: &[usize]| share(&look(typed), Sight::Covered) - share(&plain, Sight::Covered);
+        let is_line = |coat: &usize| {
+            let bounds = coats[*coat].area.bounds;
+            (if letter.up.y.abs() > letter.up.x.abs() { bounds.height() } else { bounds.width() })
+                < LOW_LETTER * size
+        };
+        let is_solid = taken(&typed) >= COVERED_SHARE;
+        let is_mark = |coat: &usize| coats[*coat].letter.is_some_and(|other| letters[other].is_mark());
+        typed.retain(|coat| !is_line(coat) && !is_mark(coat));
+        match sight {
+            Sight::Shown if is_solid || taken(&typed) >= TYPED_SHARE => Sight::TypedOver,
+            _ if is_solid => Sight::Covered,
+            _ => sight,
+        }
     }
 
-    fn sight_at(&self, letter: &Letter, point: Point) -> Sight {
+    fn sight_at(&self, letter: &Letter, point: Point, coats: &[usize]) -> Sight {
         if !self.canvas.bounds.contains(point) || !letter.clip.shows(point) {
             return Sight::Unseen;
         }
-        let is_above = |place| place >= letter.coats_below;
-        let below = self.paint(point, Colour::WHITE, |place| !is_above(place));
+        let (is_above, inks) = (|place| place >= letter.coats_below, self.inks(coats, point));
+        let (lower, upper) = inks.split_at(inks.partition_point(|it| !is_above(it.0)));
+        let below = painted(Colour::WHITE, lower);
         let inked = letter.ink.map_or(below, |ink| ink.over(below));
-        let [with, without] = [inked, below].map(|colour| self.paint(point, colour, is_above));
+        let [with, without] = [inked, below].map(|colour| painted(colour, upper));
         if !with.is_like(without) {
             return Sight::Shown;
         }
-        let mut inks =
-            self.coats_near(point).filter_map(|(place, coat)| Some((place, coat, coat.ink_at(point)?)));
-        let picture = inks.find(|(_, coat, _)| coat.picture.is_some()).map(|it| it.0);
+        let mut inks = inks.iter().map(|&(place, ink)| (place, &self.canvas.coats[place], ink));
+        let is_picture = |coat: &Coat| coat.picture.is_some() && coat.letter.is_none();
+        let picture = inks.find(|(_, coat, _)| is_picture(coat)).map(|it| it.0);
         // A scan may itself come in layers.
         let is_patched = inks.any(|(place, coat, ink)| {
             let is_patch =
                 is_above(place) && coat.area.bounds.area() < PATCH_SHARE * self.canvas.bounds.area();
-            (coat.picture.is_none() || is_patch) && ink.over(Colour::BLACK).is_like(ink.over(Colour::WHITE))
+            (!is_picture(coat) || is_patch) && ink.over(Colour::BLACK).is_like(ink.over(Colour::WHITE))
         });
         match picture {
             Some(_) if is_patched => Sight::Covered,
@@ -204,11 +270,14 @@ impl<'a> Strips<'a> {
         const ACROSS: usize = 48;
         const DOWN: usize = 6;
         let (first, last) = (&word.letters[0], &word.letters[word.letters.len() - 1]);
-        let colours = Vec::from_iter((0..ACROSS * DOWN).map(|step| {
+        let points = Vec::from_iter((0..ACROSS * DOWN).map(|step| {
             let height = 0.05 + 0.45 * (step / ACROSS) as f64 / DOWN as f64;
             let along = 0.08 + 0.84 * (step % ACROSS) as f64 / ACROSS as f64;
-            self.paint(first.at(0.0, height).lerp(last.at(1.0, height), along), Colour::WHITE, |_| true)
+            first.at(0.0, height).lerp(last.at(1.0, height), along)
         }));
+        let mut coats = self.coats_in(around(points.iter().copied()));
+        coats.retain(|&place| self.canvas.coats[place].letter.is_none());
+        let colours = Vec::from_iter(points.iter().map(|&it| painted(Colour::WHITE, &self.inks(&coats, it))));
         let paper = colours.iter().filter(|colour| colour.0.iter().sum::<f32>() > 1.6);
         if 10 * colours.iter().filter(|colour| colour.is_dark()).count() >= 9 * colours.len() {
             Sight::Covered

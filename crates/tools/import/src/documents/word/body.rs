@@ -1,12 +1,16 @@
 //! Writes out a Word file's paragraphs, as they would be printed with all changes accepted.
 
-use std::{collections::HashMap, mem};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    mem,
+};
 
-use roxmltree::Node;
+use roxmltree::{Node, NodeId};
 
 use super::{
     attribute, child, name,
     numbering::Numbering,
+    room::{cut_off, is_crushed},
     shapes::may_cover,
     styles::{Look, Styles},
 };
@@ -19,17 +23,19 @@ pub struct Writer<'s, 'a, 'i> {
     styles: &'s Styles<'a, 'i>,
     numbering: Numbering<'a, 'i>,
     pub paragraphs: Vec<String>,
-    /// The paragraphs, counted from 1, that have such text, or a shape that may cover some.
-    pub hidden: Vec<usize>,
-    pub covered: Vec<usize>,
+    /// The paragraphs, counted from 1, that have left text out, each with the cause.
+    pub unread: Vec<(usize, Look)>,
+    /// Those that have a shape which may cover some.
     pub boxes: Vec<usize>,
     pub has_changes: bool,
     pub has_comments: bool,
     pub has_foreign_part: bool,
     /// The paragraph so far, and what it has left out.
     open: String,
-    open_hidden: String,
-    open_covered: String,
+    open_unread: BTreeMap<Look, String>,
+    /// The paragraphs that have too little room.
+    cramped: HashSet<NodeId>,
+    is_in_margin: bool,
     /// The text boxes that it anchors, which follow it.
     anchored: Vec<Node<'a, 'i>>,
     /// For each open field, whether its code is still being read.
@@ -40,22 +46,22 @@ pub struct Writer<'s, 'a, 'i> {
 
 impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
     pub fn new(styles: &'s Styles<'a, 'i>, numbering: Numbering<'a, 'i>) -> Self {
-        let (paragraphs, hidden, covered, boxes, anchored, fields, called) = Default::default();
-        let (has_changes, has_comments, has_foreign_part, open, open_hidden, open_covered) =
+        let (paragraphs, unread, cramped, boxes, anchored, fields, called) = Default::default();
+        let (has_changes, has_comments, has_foreign_part, open, open_unread, is_in_margin) =
             Default::default();
         Self {
             styles,
             numbering,
             paragraphs,
-            hidden,
-            covered,
+            unread,
             boxes,
             has_changes,
             has_comments,
             has_foreign_part,
             open,
-            open_hidden,
-            open_covered,
+            open_unread,
+            cramped,
+            is_in_margin,
             anchored,
             fields,
             called,
@@ -70,7 +76,9 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
     /// Sections repeat their headers, and a page's number alone says nothing.
     pub fn margin(&mut self, root: Node<'a, 'i>) {
         let first = self.paragraphs.len();
+        self.is_in_margin = true;
         self.blocks(root);
+        self.is_in_margin = false;
         for own in self.paragraphs.split_off(first) {
             if own.contains(char::is_alphabetic) && !self.paragraphs.contains(&own) {
                 self.paragraphs.push(own);
@@ -111,6 +119,7 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
                 self.end_paragraph();
             }
             ("tc", _) => {
+                self.cramped.extend(cut_off(node, self.styles));
                 self.children(node, None);
                 self.open.push('\t');
             }
@@ -125,6 +134,8 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
         let is_removed = has_mark(REMOVED);
         self.has_changes |= is_removed || has_mark(ADDED);
         let label = if is_removed { None } else { self.numbering.label(paragraph, self.styles) };
+        self.cramped.extend(cut_off(paragraph, self.styles));
+        self.cramped.extend(is_crushed(paragraph, self.styles).then(|| paragraph.id()));
         let start = self.open.len();
         self.children(paragraph, Some(paragraph));
         if let Some(label) = label.filter(|_| !self.open[start..].trim().is_empty()) {
@@ -141,8 +152,11 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
 
     fn end_paragraph(&mut self) {
         let number = self.paragraphs.len() + 1;
-        self.hidden.extend(is_telling(&mem::take(&mut self.open_hidden)).then_some(number));
-        self.covered.extend(is_telling(&mem::take(&mut self.open_covered)).then_some(number));
+        for (look, text) in mem::take(&mut self.open_unread) {
+            // The numbers of ruled paper often overflow their box.
+            let is_ruling = self.is_in_margin && look == Look::Cramped && !text.contains(char::is_alphabetic);
+            self.unread.extend((is_telling(&text) && !is_ruling).then_some((number, look)));
+        }
         let text = mem::take(&mut self.open);
         self.paragraphs.extend(Some(text.trim()).filter(|it| !it.is_empty()).map(String::from));
         mem::take(&mut self.anchored).into_iter().for_each(|text_box| self.blocks(text_box));
@@ -150,6 +164,8 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
 
     fn run(&mut self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) {
         let (look, font) = self.styles.of_run(run, paragraph);
+        let look =
+            if look == Look::Shown && self.cramped.contains(&paragraph.id()) { Look::Cramped } else { look };
         let drawn = |font: Font, text: &str| font.drawn(text).unwrap_or_else(|| "\u{fffd}".into());
         for part in run.children() {
             let text = match name(part) {
@@ -200,10 +216,16 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
             match look {
                 Look::Shown if self.open.ends_with("] ") => self.open += text.trim_start_matches([' ', '\t']),
                 Look::Shown => self.open += &text,
-                Look::Hidden => self.open_hidden += &text,
-                Look::Covered => {
-                    self.open_covered += &text;
-                    self.open.push(' ');
+                _ => {
+                    let unread = self.open_unread.entry(look).or_default();
+                    *unread += &text;
+                    self.open += match look {
+                        Look::Hidden => "",
+                        Look::Covered => " ",
+                        // A space or one letter tells nothing, and is often squeezed to adjust a line.
+                        _ if unread.matches(char::is_alphanumeric).nth(1).is_none() => &text,
+                        _ => " ",
+                    };
                 }
             }
         }
@@ -214,7 +236,10 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
             "Fallback" => {}
             "anchor" | "inline"
                 if child(node, "docPr").is_some_and(|it| attribute(it, "hidden") == Some("1")) => {}
-            "txbxContent" => self.anchored.push(node),
+            "txbxContent" => {
+                self.cramped.extend(cut_off(node, self.styles));
+                self.anchored.push(node);
+            }
             _ => {
                 self.boxes.extend(may_cover(node).then_some(self.paragraphs.len() + 1));
                 node.children().for_each(|inner| self.drawing(inner));

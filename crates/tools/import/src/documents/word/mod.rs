@@ -1,7 +1,9 @@
 //! A Word file's text: its paragraphs, then its headers and footers, and then its notes.
 
 mod body;
+mod effects;
 mod numbering;
+mod room;
 mod shapes;
 mod styles;
 
@@ -10,7 +12,11 @@ use std::io::{Cursor, Read};
 use roxmltree::{Document as Xml, Node};
 use zip::{ZipArchive, result::ZipError};
 
-use self::{body::Writer, numbering::Numbering, styles::Styles};
+use self::{
+    body::Writer,
+    numbering::Numbering,
+    styles::{Look, Styles},
+};
 use super::{Document, Fault, Leniency, Places};
 
 /// Thirty times the longest text, for its markup.
@@ -119,10 +125,20 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
             "it has another file pasted in whole. Open it in Word, and save it again".into(),
         ));
     }
-    match Places::of("paragraph", writer.covered) {
-        Some(places) if leniency.allow_gaps => left_out.push(format!("the covered text of {places}")),
-        Some(places) => return Err(Fault::Covered(places)),
-        None => {}
+    let places = |look| {
+        Places::of("paragraph", writer.unread.iter().filter(|it| it.1 == look).map(|it| it.0).collect())
+    };
+    let gaps: [(_, fn(_) -> _, _); 3] = [
+        (Look::Covered, Fault::Covered, "covered"),
+        (Look::Cramped, Fault::Cramped, "cramped"),
+        (Look::Styled, Fault::Styled, "styled"),
+    ];
+    for (look, fault, what) in gaps {
+        match places(look) {
+            Some(places) if leniency.allow_gaps => left_out.push(format!("the {what} text of {places}")),
+            Some(places) => return Err(fault(places)),
+            None => {}
+        }
     }
     let has_gaps = !left_out.is_empty();
     if let Some(places) = Places::of("paragraph", writer.boxes).filter(|_| !leniency.accept_changes) {
@@ -130,8 +146,7 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
             "{places}: a filled shape or a picture lies on the page, and may cover text. Remove it, or save the file as PDF"
         )));
     }
-    left_out
-        .extend(Places::of("paragraph", writer.hidden).map(|places| format!("the hidden text of {places}")));
+    left_out.extend(places(Look::Hidden).map(|places| format!("the hidden text of {places}")));
     left_out.extend(writer.has_comments.then(|| "its comments".into()));
     Ok(Document { text: writer.paragraphs.join("\n\n"), left_out, has_gaps })
 }

@@ -50,7 +50,16 @@ impl Fill {
         }
     }
 
-    fn among(properties: Node) -> Option<Self> {
+    /// The two colours of a shape's pattern. One that is unknown counts as black.
+    pub fn pattern_of(shape: Node) -> Option<[Colour; 2]> {
+        let pattern = child(child(shape, "spPr")?, "pattFill")?;
+        Some(["fgClr", "bgClr"].map(|part| match child(pattern, part).map(Self::named_in) {
+            Some(Self::Of(colour)) => colour,
+            _ => Colour::BLACK,
+        }))
+    }
+
+    pub fn among(properties: Node) -> Option<Self> {
         properties.children().find_map(|fill| match name(fill) {
             "noFill" => Some(Self::Clear),
             "solidFill" => Some(Self::named_in(fill)),

@@ -4,11 +4,13 @@ use std::{collections::HashMap, iter};
 
 use roxmltree::Node;
 
-use super::{attribute, child, is_on, name, shapes::Fill, value};
+use super::{attribute, child, effects, is_on, name, room::points, shapes::Fill, value};
 use crate::{documents::Colour, source::markup::Font};
 
 /// Ends a circle of styles that are based on each other.
 const MOST_ANCESTORS: usize = 32;
+/// Nobody reads smaller type.
+const LEAST_POINTS: f32 = 1.5;
 
 pub struct Styles<'a, 'i> {
     by_id: HashMap<&'a str, Node<'a, 'i>>,
@@ -18,12 +20,31 @@ pub struct Styles<'a, 'i> {
     defaults: Option<Node<'a, 'i>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Look {
     Shown,
     Hidden,
     /// It is highlighted or shaded in its own colour.
     Covered,
+    /// It is squeezed, or may be cut off.
+    Cramped,
+    /// It has a pattern or an effect that is not known to leave it readable.
+    Styled,
+}
+
+/// What lies behind some text.
+#[derive(Clone, Copy)]
+struct Ground {
+    /// As it looks from afar.
+    colour: Colour,
+    /// The colours of a pattern that are each enough to lose text in.
+    stripes: [Option<Colour>; 2],
+}
+
+impl From<Colour> for Ground {
+    fn from(colour: Colour) -> Self {
+        Self { colour, stripes: [None; 2] }
+    }
 }
 
 impl<'a, 'i> Styles<'a, 'i> {
@@ -56,72 +77,121 @@ impl<'a, 'i> Styles<'a, 'i> {
         self.lineage(child(table, "tblPr").and_then(|own| value(own, "tblStyle")))
     }
 
-    /// The look of a run's text, and its font.
-    pub fn of_run(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> (Look, Font) {
+    /// The properties of a run, or of a paragraph's mark. Its own come first.
+    fn run_properties(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> Vec<Node<'a, 'i>> {
         let own_style = self.lineage(child(run, "rPr").and_then(|own| value(own, "rStyle")));
         let table = paragraph.ancestors().find(|it| name(*it) == "tbl");
         let sources = iter::once(run).chain(own_style).chain(self.of_paragraph(paragraph));
         let sources = sources.chain(table.into_iter().flat_map(|table| self.of_table(table)));
-        let properties = Vec::from_iter(sources.filter_map(|it| child(it, "rPr")).chain(self.defaults));
+        // A formula's run has two sets.
+        sources.flat_map(|it| it.children()).filter(|it| name(*it) == "rPr").chain(self.defaults).collect()
+    }
+
+    /// In points.
+    pub fn font_size(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> f32 {
+        size(&self.run_properties(run, paragraph))
+    }
+
+    /// The look of a run's text, and its font.
+    pub fn of_run(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> (Look, Font) {
+        let properties = self.run_properties(run, paragraph);
         let find = |wanted: &str| properties.iter().find_map(|it| child(*it, wanted));
         let font = properties.iter().find_map(|it| attribute(child(*it, "rFonts")?, "ascii"));
         let font = font.map_or(Font::Usual, |name| Font::named(&name.to_lowercase()));
 
-        let ink = find("color").and_then(|it| colour(attribute(it, "val")?));
-        let marker = find("highlight")
-            .and_then(|it| colour(attribute(it, "val")?))
-            .or_else(|| find("shd").and_then(shade));
-        let is_tiny = find("sz")
-            .and_then(|it| attribute(it, "val")?.parse::<f32>().ok())
-            .is_some_and(|halves| halves < 3.0);
-        let look = match (ink, marker) {
-            (ink, Some(marker))
-                if ink.unwrap_or(Colour::BLACK).is_like(marker) && !marker.is_like(Colour::WHITE) =>
-            {
-                Look::Covered
+        let fill = find("textFill");
+        let ink = match fill.and_then(Fill::among) {
+            Some(Fill::Of(colour)) => Some(colour),
+            _ => find("color").and_then(|it| colour(attribute(it, "val")?)),
+        };
+        let edge = find("textOutline").and_then(Fill::among).filter(|it| !matches!(it, Fill::Clear));
+        let is_clear = |fill: Node| child(fill, "noFill").is_some() || effects::transparency(fill) > 0.9;
+        let highlight = find("highlight").and_then(|it| colour(attribute(it, "val")?));
+        let marker = highlight.map(Ground::from).or_else(|| find("shd").and_then(shade));
+        let is_marked = marker.is_some_and(|it| {
+            ink.unwrap_or(Colour::BLACK).is_like(it.colour) && !it.colour.is_like(Colour::WHITE)
+        });
+        let size = size(&properties);
+        let is_hidden = find("vanish").is_some_and(is_on)
+            || size < LEAST_POINTS
+            || (fill.is_some_and(is_clear) && edge.is_none());
+        let ground = marker.or_else(|| self.background(paragraph));
+        let has_edge_on = |ground: Ground| {
+            edge.is_some_and(|it| !matches!(it, Fill::Of(own) if own.is_like(ground.colour)))
+        };
+        let look = match (ink, ground) {
+            _ if is_marked => Look::Covered,
+            _ if is_hidden => Look::Hidden,
+            (Some(ink), Some(ground)) if ink.is_like(ground.colour) && !has_edge_on(ground) => {
+                if ground.colour.is_like(Colour::WHITE) { Look::Hidden } else { Look::Covered }
             }
-            _ if find("vanish").is_some_and(is_on) || is_tiny => Look::Hidden,
-            // Word draws text with no colour of its own in white on a dark paragraph or cell.
-            (None, _) => Look::Shown,
-            (Some(ink), marker) => match marker.or_else(|| self.background(paragraph)) {
-                Some(ground) if ink.is_like(ground) && ground.is_like(Colour::WHITE) => Look::Hidden,
-                Some(ground) if ink.is_like(ground) => Look::Covered,
-                _ => Look::Shown,
-            },
+            // Word draws text with no colour of its own in white on a dark paragraph or cell, but not on dark stripes.
+            (_, Some(ground))
+                if ground.stripes.iter().flatten().any(|it| it.is_like(ink.unwrap_or(Colour::BLACK))) =>
+            {
+                Look::Styled
+            }
+            _ => effects::look(run, &properties, size),
         };
         (look, font)
     }
 
     /// Nothing, where a text box's fill or a table's style may have any.
-    fn background(&self, paragraph: Node<'a, 'i>) -> Option<Colour> {
+    fn background(&self, paragraph: Node<'a, 'i>) -> Option<Ground> {
+        let shaded = |node, properties| child(child(node, properties)?, "shd").and_then(shade);
         let own = self.paragraph_properties(paragraph).find_map(|it| child(it, "shd")).and_then(shade);
         let around = |node: Node<'a, 'i>| match name(node) {
-            "tc" => child(node, "tcPr").and_then(|it| child(it, "shd")).and_then(shade).map(Some),
-            "tbl" if self.of_table(node).flat_map(|it| it.descendants()).any(|it| name(it) == "shd") => {
-                Some(None)
+            "tc" => shaded(node, "tcPr").map(Some),
+            "tr" => shaded(node, "tblPrEx").map(Some),
+            "tbl" => {
+                let has_shades = |part: Node| part.descendants().any(|it| name(it) == "shd");
+                let has_parts = self
+                    .of_table(node)
+                    .flat_map(|it| it.children())
+                    .any(|it| name(it) == "tblStylePr" && has_shades(it));
+                let by_style =
+                    || self.of_table(node).find_map(|it| shaded(it, "tcPr").or_else(|| shaded(it, "tblPr")));
+                if has_parts { Some(None) } else { shaded(node, "tblPr").or_else(by_style).map(Some) }
             }
-            "tbl" => child(node, "tblPr").and_then(|it| child(it, "shd")).and_then(shade).map(Some),
-            "document" => child(node, "background").and_then(|it| colour(attribute(it, "color")?)).map(Some),
+            "document" => child(node, "background")
+                .and_then(|it| colour(attribute(it, "color")?))
+                .map(|it| Some(it.into())),
             _ => match Fill::of(node)? {
                 Fill::Clear => None,
-                Fill::Of(colour) => Some(Some(colour)),
-                Fill::Unknown => Some(None),
+                Fill::Of(colour) => Some(Some(colour.into())),
+                Fill::Unknown => Some(Fill::pattern_of(node).map(|[one, other]| mixed(one, other, 0.5))),
             },
         };
-        own.or_else(|| paragraph.ancestors().find_map(around).unwrap_or(Some(Colour::WHITE)))
+        own.or_else(|| paragraph.ancestors().find_map(around).unwrap_or(Some(Colour::WHITE.into())))
     }
 }
 
-/// A pattern of dots mixes its colour with the fill.
-fn shade(shading: Node) -> Option<Colour> {
-    let [dots, fill] = ["color", "fill"].map(|key| attribute(shading, key).and_then(colour));
+/// In points. A run in a script such as Arabic has a size of its own.
+fn size(properties: &[Node]) -> f32 {
+    let find = |wanted: &str| properties.iter().find_map(|it| child(*it, wanted));
+    let key = if ["cs", "rtl"].into_iter().filter_map(find).any(is_on) { "szCs" } else { "sz" };
+    find(key).and_then(|it| points(attribute(it, "val")?, 2.0)).unwrap_or(10.0)
+}
+
+/// A pattern mixes its colour with the fill.
+fn shade(shading: Node) -> Option<Ground> {
+    let [marks, fill] = ["color", "fill"].map(|key| attribute(shading, key).and_then(colour));
     let share = match attribute(shading, "val").unwrap_or("clear") {
         "nil" => return None,
+        "clear" => return fill.map(Ground::from),
         "solid" => 1.0,
-        pattern => pattern.strip_prefix("pct").and_then(|it| it.parse::<f32>().ok()).unwrap_or(0.0) / 100.0,
+        thin if thin.starts_with("thin") && thin.ends_with("Stripe") => 0.25,
+        other => other.strip_prefix("pct").and_then(|it| it.parse::<f32>().ok()).unwrap_or(50.0) / 100.0,
     };
-    let (dots, fill) = (dots.unwrap_or(Colour::BLACK), fill.or((share > 0.0).then_some(Colour::WHITE))?);
-    Some(Colour([0, 1, 2].map(|part| fill.0[part] + (dots.0[part] - fill.0[part]) * share)))
+    Some(mixed(marks.unwrap_or(Colour::BLACK), fill.unwrap_or(Colour::WHITE), share))
+}
+
+/// `share` is that of the marks.
+fn mixed(marks: Colour, fill: Colour, share: f32) -> Ground {
+    let colour = Colour([0, 1, 2].map(|part| fill.0[part] + (marks.0[part] - fill.0[part]) * share));
+    let stripes = [(marks, share), (fill, 1.0 - share)]
+        .map(|(it, share)| (share >= 0.45 && !it.is_like(colour)).then_some(it));
+    Ground { colour, stripes }
 }
 
 /// Six hex digits, or a highlighter's name. Nothing for `auto` and `none`.

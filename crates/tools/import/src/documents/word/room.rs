@@ -1,0 +1,256 @@
+//! Which paragraphs may be cut off, because their row, text box or frame has a fixed height, or their lines lie on each other.
+//!
+//! No page is laid out. Lines are counted by the usual widths of letters, so a box that is barely too small can pass.
+
+use std::iter;
+
+use roxmltree::{Node, NodeId};
+
+use super::{attribute, child, is_on, name, styles::Styles, value};
+
+/// The usual height of a line, in shares of the font's size.
+const LINE: f32 = 1.15;
+/// A line can be read if it has so much of that size.
+const LEAST_LINE: f32 = 0.55;
+/// That of a page's text, for a cell or a frame that names none.
+const USUAL_WIDTH_POINTS: f32 = 468.0;
+const UNITS_PER_POINT: f32 = 12_700.0;
+
+/// A length in points. A bare number is in so many parts of one.
+pub fn points(written: &str, parts: f32) -> Option<f32> {
+    let (number, unit) = written.trim().split_at(written.trim().trim_end_matches(char::is_alphabetic).len());
+    let unit = match unit {
+        "" => 1.0 / parts,
+        "pt" => 1.0,
+        "px" => 0.75,
+        "pc" | "pi" => 12.0,
+        "in" => 72.0,
+        "cm" => 72.0 / 2.54,
+        "mm" => 72.0 / 25.4,
+        _ => return None,
+    };
+    Some(number.parse::<f32>().ok()? * unit)
+}
+
+/// An attribute that is in twentieths of a point.
+pub fn twips(node: Node, key: &str) -> Option<f32> {
+    points(attribute(node, key)?, 20.0)
+}
+
+/// The usual width of a letter, in shares of the font's size.
+pub fn letter_width(letter: char) -> f32 {
+    match letter {
+        _ if letter.is_uppercase() => 0.66,
+        _ if letter.is_alphanumeric() => 0.47,
+        _ => 0.26,
+    }
+}
+
+/// What is left for text, in points.
+struct Room {
+    width: f32,
+    height: f32,
+}
+
+/// The paragraphs that may not show whole in this cell, text box or framed paragraph.
+pub fn cut_off(holder: Node, styles: &Styles) -> Vec<NodeId> {
+    let room = match name(holder) {
+        "tc" => cell(holder),
+        "txbxContent" => text_box(holder),
+        _ => frame(holder, styles),
+    };
+    let Some(mut room) = room else { return Vec::new() };
+    let mut cut = Vec::new();
+    fill(holder, styles, &mut room, &mut cut);
+    cut
+}
+
+/// Takes a block's height from the room.
+fn fill(block: Node, styles: &Styles, room: &mut Room, cut: &mut Vec<NodeId>) {
+    match name(block) {
+        "p" => {
+            let lines = Lines::of(block, styles, room.width);
+            let [before, after] =
+                ["before", "after"].map(|key| spacing(block, styles, key).and_then(|it| points(it, 20.0)));
+            room.height -= before.unwrap_or(0.0).max(0.0) + lines.height * (lines.count - 1.0);
+            if room.height < LEAST_LINE * lines.size {
+                cut.push(block.id());
+            }
+            room.height -= lines.height + after.unwrap_or(0.0).max(0.0);
+        }
+        "tr" => {
+            let (cells, top) = (Vec::from_iter(block.children().filter(|it| name(*it) == "tc")), room.height);
+            for &cell in &cells {
+                let mut own =
+                    Room { width: cell_width(cell).unwrap_or(room.width / cells.len() as f32), height: top };
+                fill(cell, styles, &mut own, cut);
+                room.height = room.height.min(own.height);
+            }
+        }
+        _ => block.children().for_each(|inner| fill(inner, styles, room, cut)),
+    }
+}
+
+/// Whether a paragraph's lines are too low for its letters, or it is pushed off the page.
+pub fn is_crushed(paragraph: Node, styles: &Styles) -> bool {
+    const MARGIN_POINTS: f32 = 144.0;
+    const WIDEST_PAGE_POINTS: f32 = 1000.0;
+    let indent = |key| {
+        styles.paragraph_properties(paragraph).find_map(|it| twips(child(it, "ind")?, key)).unwrap_or(0.0)
+    };
+    let start = indent("left") + indent("start");
+    let edges = [start, start + indent("firstLine") - indent("hanging"), indent("right") + indent("end")];
+    let Lines { height, size, .. } = Lines::of(paragraph, styles, USUAL_WIDTH_POINTS);
+    height < LEAST_LINE * size || edges.iter().any(|it| !(-MARGIN_POINTS..WIDEST_PAGE_POINTS).contains(it))
+}
+
+fn spacing<'a>(paragraph: Node<'a, '_>, styles: &Styles<'a, '_>, key: &str) -> Option<&'a str> {
+    styles.paragraph_properties(paragraph).find_map(|it| attribute(child(it, "spacing")?, key))
+}
+
+struct Lines {
+    count: f32,
+    /// Of each, in points.
+    height: f32,
+    /// That of the largest font.
+    size: f32,
+}
+
+impl Lines {
+    fn of(paragraph: Node, styles: &Styles, width: f32) -> Self {
+        let is_own = |run: &Node| run.ancestors().find(|it| name(*it) == "p") == Some(paragraph);
+        let (mut widths, mut size) = (vec![0.0], None::<f32>);
+        for run in paragraph.descendants().filter(|it| name(*it) == "r").filter(is_own) {
+            for part in run.children() {
+                match (name(part), part.text()) {
+                    ("br" | "cr", _) => widths.push(0.0),
+                    ("t", Some(text)) => {
+                        let own = styles.font_size(run, paragraph);
+                        *widths.last_mut().expect("it has one") +=
+                            own * text.chars().map(letter_width).sum::<f32>();
+                        size = size
+                            .into_iter()
+                            .chain(text.contains(char::is_alphanumeric).then_some(own))
+                            .reduce(f32::max);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        // Breaks at its end hide nothing.
+        while widths.len() > 1 && widths.last() == Some(&0.0) {
+            widths.pop();
+        }
+        let size =
+            size.unwrap_or_else(|| styles.font_size(child(paragraph, "pPr").unwrap_or(paragraph), paragraph));
+        let height = match (
+            spacing(paragraph, styles, "line").and_then(|it| points(it, 20.0)),
+            spacing(paragraph, styles, "lineRule"),
+        ) {
+            (None | Some(0.0), _) => LINE * size,
+            (Some(line), Some("atLeast")) => line.max(LINE * size),
+            (Some(line), rule) if rule == Some("exact") || line < 0.0 => line.abs(),
+            // 240 is single spacing.
+            (Some(line), _) => LINE * size * line / 12.0,
+        };
+        Self { count: widths.iter().map(|it| (it / width.max(size)).ceil().max(1.0)).sum(), height, size }
+    }
+}
+
+fn cell_width(cell: Node) -> Option<f32> {
+    const PADDING_POINTS: f32 = 10.8;
+    let table = cell.ancestors().find(|it| name(*it) == "tbl")?;
+    let columns =
+        child(table, "tblGrid").into_iter().flat_map(|it| it.children()).filter_map(|it| twips(it, "w"));
+    let in_grid = columns.skip(column(cell)).take(span(cell)).sum::<f32>();
+    let own = child(cell, "tcPr")
+        .and_then(|it| child(it, "tcW"))
+        .filter(|it| attribute(*it, "type") == Some("dxa"));
+    Some(own.and_then(|it| twips(it, "w")).unwrap_or(0.0).max(in_grid))
+        .filter(|it| *it > 0.0)
+        .map(|it| it - PADDING_POINTS)
+}
+
+fn span(cell: Node) -> usize {
+    child(cell, "tcPr").and_then(|it| value(it, "gridSpan")?.parse::<u16>().ok()).map_or(1, usize::from)
+}
+
+fn column(cell: Node) -> usize {
+    let skipped = cell.parent().and_then(|row| value(child(row, "trPr")?, "gridBefore")?.parse::<u16>().ok());
+    cell.prev_siblings().skip(1).filter(|it| name(*it) == "tc").map(span).sum::<usize>()
+        + skipped.map_or(0, usize::from)
+}
+
+/// A cell that is merged into another shows nothing of its own.
+fn is_merged(cell: Node, way: &str) -> bool {
+    child(cell, "tcPr")
+        .and_then(|it| child(it, way))
+        .is_some_and(|it| attribute(it, "val") != Some("restart"))
+}
+
+fn cell(cell: Node) -> Option<Room> {
+    let row = cell.ancestors().find(|it| name(*it) == "tr")?;
+    let continues =
+        |row: &Node| row.children().any(|it| is_merged(it, "vMerge") && column(it) == column(cell));
+    let has_row_above = row.prev_siblings().skip(1).any(|it| name(it) == "tr");
+    let is_hidden = child(row, "trPr").and_then(|it| child(it, "hidden")).is_some_and(is_on);
+    if (is_merged(cell, "vMerge") && has_row_above) || is_merged(cell, "hMerge") || is_hidden {
+        return Some(Room { width: 0.0, height: 0.0 });
+    }
+    let exact_height = |row: Node| {
+        let height = child(child(row, "trPr")?, "trHeight")?;
+        twips(height, "val").filter(|it| *it > 0.0 && attribute(height, "hRule") == Some("exact"))
+    };
+    let merged = row.next_siblings().skip(1).filter(|it| name(*it) == "tr").take_while(continues);
+    let height = iter::once(row).chain(merged).map(exact_height).sum::<Option<f32>>()?;
+    let width = cell_width(cell).unwrap_or(USUAL_WIDTH_POINTS);
+    let direction = child(cell, "tcPr").and_then(|it| value(it, "textDirection"));
+    let is_upright = direction.is_some_and(|it| !["lrTb", "tb"].contains(&it));
+    Some(if is_upright { Room { width: height, height: width } } else { Room { width, height } })
+}
+
+fn text_box(content: Node) -> Option<Room> {
+    let (holder, shape) = (content.parent()?, content.parent()?.parent()?);
+    if name(holder) == "textbox" {
+        let style = |node: Node| attribute(node, "style").unwrap_or_default().replace(' ', "");
+        let is_free = ["fit-shape-to-text:t", "next-textbox", "layout-flow"]
+            .iter()
+            .any(|it| style(holder).contains(it));
+        // The shapes of a group have its units.
+        let side = |key| {
+            points(style(shape).split(';').find_map(|it| it.strip_prefix(key))?, f32::NAN)
+                .filter(|it| it.is_finite())
+        };
+        return (!is_free).then_some(Room { width: side("width:")?, height: side("height:")? });
+    }
+    let body = child(shape, "bodyPr")?;
+    let is_linked = attribute(holder, "id").is_some()
+        && content.document().descendants().any(|it| name(it) == "linkedTxbx");
+    if child(body, "spAutoFit").is_some() || is_linked {
+        return None;
+    }
+    let number = |node, key| points(attribute(node, key)?, UNITS_PER_POINT);
+    let extent = |properties| ["xfrm", "ext"].into_iter().try_fold(properties, child);
+    let extent = child(shape, "spPr")
+        .and_then(extent)
+        .or_else(|| shape.ancestors().find_map(|it| child(it, "extent")))?;
+    let groups = || shape.ancestors().filter_map(|it| child(child(it, "grpSpPr")?, "xfrm"));
+    let scale = |group, key| {
+        Some(number(child(group, "ext")?, key)? / number(child(group, "chExt")?, key)?)
+            .filter(|it| it.is_finite())
+    };
+    let side = |key| Some(number(extent, key)? * groups().filter_map(|it| scale(it, key)).product::<f32>());
+    let insets = number(body, "lIns").unwrap_or(7.2) + number(body, "rIns").unwrap_or(7.2);
+    let (width, height) = match attribute(body, "vert") {
+        None | Some("horz") => (side("cx")?, side("cy")?),
+        _ => (side("cy")?, side("cx")?),
+    };
+    let width = if attribute(body, "wrap") == Some("none") { f32::INFINITY } else { width - insets };
+    Some(Room { width, height: height - number(body, "tIns").unwrap_or(3.6) })
+}
+
+fn frame(paragraph: Node, styles: &Styles) -> Option<Room> {
+    let frame = styles.paragraph_properties(paragraph).find_map(|it| child(it, "framePr"))?;
+    let height = twips(frame, "h").filter(|it| *it > 0.0 && attribute(frame, "hRule") == Some("exact"))?;
+    Some(Room { width: twips(frame, "w").filter(|it| *it > 0.0).unwrap_or(USUAL_WIDTH_POINTS), height })
+}
