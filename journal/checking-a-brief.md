@@ -71,3 +71,10 @@ These are medians in milliseconds, from [`benchmarks/research_times.py`](../benc
 | The same with 270 | 186 | 112 | 495 | 96 |
 | `like` an opinion of 61,000 characters | 51 | 50 | 204 | 62 |
 | The same of 213,000 | 53 | 70 | 175 | 77 |
+
+## Notes, and marks that never close
+
+A quotation that calls a note such as `[3]` now goes with the citation that this note begins with, unless its own sentence has one. In 286 opinions with such notes, 49 more quotations got a citation.
+A model read 18 of them. The cases' texts were not compared, since the sample had no citations to find them by.
+That reading showed an older fault: `30 Stat. 494` was taken for `30 St at 494`, and `§ 924(c)(1)` for a volume and a page, so each was a case that is not found. Over 200 quotations in that sample had such a source.
+An opening mark that nothing closes is listed as unchecked. That added 228 to 4,839 such entries, mostly statutes quoted over several paragraphs.

@@ -69,6 +69,20 @@ fn short_forms_stand_for_the_full_citation_before_them() {
 }
 
 #[test]
+fn a_statute_or_a_rule_is_no_case() {
+    for law in [
+        "30 Stat. 494, 495",
+        "§ 924(c)(1)",
+        "Rule 4(a)(2)",
+        "Section 811 (d) (1)",
+        "§ 506(c).[2]",
+        "§§ 3D1.1-3D1.2",
+    ] {
+        assert_eq!(outline(&format!("See {law}. It says so.")), [""; 0], "{law}");
+    }
+}
+
+#[test]
 fn an_id_after_another_authority_is_no_case() {
     for other in [
         "42 U.S.C. § 1983",
@@ -290,6 +304,65 @@ fn a_quotation_is_tested_or_listed_however_it_is_set() {
         let place = tested.map_or_else(|| unchecked[0].0.clone(), |it| it.0);
         assert!(at(&draft, &place).starts_with(words), "{draft}");
     }
+}
+
+#[test]
+fn a_quotation_goes_with_the_citation_of_the_note_that_it_calls() {
+    let notes = |lead| format!("So we win.\n\n[1] A v. B, 1 U.S. 1 (1790).\n\n[2] {lead}{CITE} (1994).");
+    for (body, lead, tested) in [
+        ("It held that “an officer is not liable.”[2] That is old.[1]", "", Some(true)),
+        ("“An officer is not liable,” it held.[2]", "See ", Some(true)),
+        ("It held that “an officer is not liable.”[2]", "Cf. ", Some(false)),
+        ("It held that “an officer is not liable.” That is old.[2]", "", None),
+        ("It held that “an officer is not liable.”[2]", "The dissent relies on ", None),
+    ] {
+        let draft = format!("{body} {}", notes(lead));
+        let found = read(&draft).citations.into_iter().map(|it| it.quotations.first().map(|it| it.is_sure));
+        assert_eq!(Vec::from_iter(found), [None, tested], "{draft}");
+    }
+    for body in ["“Quote.”[2] C v. D, 2 U.S. 2.", "In C v. D, 2 U.S. 2, we said “Quote.”[2]"] {
+        assert_eq!(read(&format!("{body} {}", notes(""))).citations[0].quotations.len(), 1, "{body}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the quotation is not tested")]
+fn a_quotation_goes_with_the_citation_at_the_foot_of_its_page() {
+    let draft =
+        format!("\u{2060}It held that “an officer is not liable.”¹ So we win.\n\n——————\n1 {CITE} (1994).\n");
+    let Draft { citations, .. } = read(&draft);
+    assert_eq!(citations.len(), 1);
+    assert!(citations[0].quotations.len() == 1, "the quotation is not tested");
+}
+
+#[test]
+fn a_quotation_with_no_closing_mark_is_listed() {
+    for (draft, expected) in [
+        (
+            format!("It held that “an officer is always liable. {CITE}."),
+            &["an officer is always liable."][..],
+        ),
+        (
+            format!("It held that \"an officer is always liable.\n\n“Quote.” {CITE}."),
+            &["an officer is always liable."],
+        ),
+        (format!("It held: “An officer is not liable.\n\n“The rule applies to all.” {CITE}."), &[]),
+        (format!("A 12\" pipe is what he held. {CITE}."), &[]),
+    ] {
+        assert_eq!(Vec::from_iter(read(&draft).unchecked.iter().map(|it| at(&draft, &it.0))), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a real citation is misnamed")]
+fn a_slip_of_one_letter_in_a_long_title_makes_no_other_name() {
+    let under =
+        |title| resolved("See Lujan v. Defenders of Wildlife, 504 U.S. 555.", &[(title, "504 U.S. 555")]);
+    assert_eq!(under("Lujan v. Defenders of Wildlife"), Resolved::Named(vec![0]));
+    assert!(
+        under("Lujan v. Defenders of Wildlite") == Resolved::Named(vec![0]),
+        "a real citation is misnamed"
+    );
 }
 
 #[test]

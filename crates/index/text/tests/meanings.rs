@@ -303,6 +303,14 @@ fn only_a_reporters_first_page_is_a_citation_of_a_case() {
 }
 
 #[test]
+#[should_panic(expected = "a subsection is taken for a case")]
+fn a_subsection_is_no_reference_to_a_case() {
+    assert!(references("firearm under § 924(c)(1)").is_empty());
+    let taken = ["924(c)(1)", "Rule 12(b)(6)", "Section 811 (d) (1)"].map(|text| references(text).len());
+    assert!(taken == [0; 3], "a subsection is taken for a case: {taken:?}");
+}
+
+#[test]
 fn a_name_differs_from_a_title_only_if_a_party_does() {
     for (text, title, may_be) in [
         ("Smith v. Jones, 384 U.S. 436 (1966)", "Miranda v. Arizona", false),

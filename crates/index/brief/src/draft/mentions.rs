@@ -134,11 +134,17 @@ fn citation_places(text: &str) -> Vec<Range<usize>> {
 /// Nothing for a docket number, or a law that a sentence only speaks of.
 fn of_citation(text: &str, place: Range<usize>) -> Option<Mention> {
     let citation = &text[place.clone()];
-    if Reference::is_of_a_case(citation) {
+    // The last number of `Rule 4(a)(2)` is no page.
+    let is_section = text[..place.start].trim_end().ends_with('§')
+        || citation.trim_end_matches(char::is_alphanumeric).ends_with(['(', '[']);
+    if !is_section && Reference::is_of_a_case(citation) {
         let citation = citation.replace('\n', " ");
         return Some(Mention::new(place, Form::Full(citation)));
     }
-    if let Some(at) = citation.rfind("at").filter(|&at| after_at(&citation[at..]).is_some()) {
+    // That of `30 Stat. 494` is no word.
+    let is_word =
+        |&at: &usize| !citation[..at].ends_with(char::is_alphabetic) && after_at(&citation[at..]).is_some();
+    if let Some(at) = citation.rfind("at").filter(is_word) {
         let volume = citation[..at].trim_end_matches([',', ' ', '\n']);
         if Reference::is_of_a_case(&format!("{volume} 1")) {
             let form = Form::Short(volume.replace('\n', " "));

@@ -35,7 +35,7 @@ pub struct Draft {
 pub enum Unchecked {
     /// A case that is cited in no reporter, or a `supra` that follows no case of its name.
     Citation,
-    /// A quotation that is attributed to no case.
+    /// A quotation that is attributed to no case, or has no closing mark.
     Quotation,
 }
 
@@ -301,6 +301,11 @@ impl Draft {
                 .flatten()
                 .for_each(|it| it.quotations.push(quotation.clone()));
         }
+        let is_long = |bytes: &Range<usize>| {
+            prose.text[bytes.clone()].split(' ').nth(LEAST_UNCHECKED_WORDS - 1).is_some()
+        };
+        let unclosed = outline.unclosed().into_iter().filter(is_long);
+        unchecked.extend(unclosed.map(|bytes| (prose.place(&bytes), Unchecked::Quotation)));
         unchecked.sort_by_key(|(place, _)| place.start);
         Ok(Self { citations: read.into_iter().flatten().collect(), unchecked })
     }

@@ -46,6 +46,14 @@ pub fn quoted(text: &str) -> Vec<Range<usize>> {
     all
 }
 
+/// The places of the double marks that surely open a quotation, whether or not any closes it.
+pub fn openings(text: &str) -> impl Iterator<Item = usize> {
+    let opens = |&(at, mark): &(usize, char)| {
+        ['"', '“', '„'].contains(&mark) && facing(text, at, mark) == Facing::Opens
+    };
+    text.char_indices().filter(opens).map(|(at, _)| at)
+}
+
 pub const SINGLE_MARKS: [char; 4] = ['\'', '‘', '’', '`'];
 
 pub fn without_single_marks(quotation: &str) -> Option<&str> {

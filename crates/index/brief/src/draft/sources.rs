@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use foldhash::HashMap;
+
 use super::{
     mentions::{Form, Mention},
     prose::{Paragraph, Prose},
-    quotes::{MARKS, SINGLE_MARKS},
+    quotes::{MARKS, SINGLE_MARKS, openings},
 };
 
 /// Longer ones first. The others say that the authority is not the source of what precedes.
@@ -52,6 +54,15 @@ pub struct Outline<'a> {
     own: Vec<usize>,
     /// Where the writer's own sentences begin.
     sentences: Vec<usize>,
+    /// The words of each paragraph that begins as a note does, by its label.
+    notes: HashMap<&'a str, Range<usize>>,
+}
+
+/// The `3` of a text that begins with `[3]`, and what follows it.
+fn note_label(text: &str) -> Option<(&str, &str)> {
+    let inner = text.strip_prefix('[')?;
+    let digits = inner.bytes().take(4).take_while(u8::is_ascii_digit).count();
+    Some((&inner[..digits], inner[digits..].strip_prefix(']')?)).filter(|_| digits > 0)
 }
 
 /// Where the signal before `at` begins, and which it is.
@@ -92,8 +103,13 @@ fn is_within(ranges: &[Range<usize>], at: usize) -> bool {
 
 impl<'a> Outline<'a> {
     pub fn new(prose: &'a Prose, mentions: &'a [Mention], quotations: Vec<Range<usize>>) -> Self {
-        let mut outline =
-            Self { prose, mentions, quotations, owners: Vec::new(), own: Vec::new(), sentences: Vec::new() };
+        let note = |Paragraph { bytes, .. }: &Paragraph| {
+            note_label(&prose.text[bytes.clone()])
+                .map(|(label, words)| (label, bytes.end - words.len()..bytes.end))
+        };
+        let (notes, (owners, own, sentences)) =
+            (prose.paragraphs.iter().filter_map(note).collect(), Default::default());
+        let mut outline = Self { prose, mentions, quotations, owners, own, sentences, notes };
         outline.add_blocks();
         let (quotations, owners) = (&outline.quotations, &mut outline.owners);
         let mut open = Vec::<usize>::new();
@@ -245,6 +261,48 @@ impl<'a> Outline<'a> {
         &rest[..rest.partition_point(|&at| at <= bytes.end)]
     }
 
+    /// What follows each mark that nothing closes, as far as it may be meant to go.
+    pub fn unclosed(&self) -> Vec<Range<usize>> {
+        let Self { prose: Prose { text, paragraphs, .. }, mentions, quotations, .. } = self;
+        let starts = Vec::from_iter(openings(text));
+        let words = |(place, &at): (usize, &usize)| {
+            let ends = [
+                starts.get(place + 1).copied(),
+                mentions.get(mentions.partition_point(|it| it.bytes.start <= at)).map(|it| it.bytes.start),
+                paragraphs
+                    .get(paragraphs.partition_point(|it| it.bytes.start <= at))
+                    .map(|it| it.bytes.start),
+            ];
+            let end = ends.into_iter().flatten().min().unwrap_or(text.len());
+            let start = text.ceil_char_boundary(at + 1);
+            (!is_within(quotations, at + 1)).then(|| start..start + text[start..end].trim_end().len())
+        };
+        starts.iter().enumerate().filter_map(words).collect()
+    }
+
+    /// The citation that a note begins with, if the quotation calls that note, or the rest of its sentence does.
+    fn source_in_note(&self, quotation: &Range<usize>, is_long: bool) -> Option<Source> {
+        const NEAR_BYTES: usize = 400;
+        let Self { prose: Prose { text, .. }, mentions, own, .. } = self;
+        let first_from =
+            |at| own.get(own.partition_point(|&place| mentions[place].bytes.start < at)).copied();
+        let rest = &text[quotation.end..text.floor_char_boundary(quotation.end + NEAR_BYTES)];
+        let rest = rest.split('\n').next()?;
+        let (at, (label, _)) =
+            rest.match_indices('[').find_map(|(at, _)| Some((at, note_label(&rest[at..])?)))?;
+        let (call, is_adjacent) = (quotation.end + at, is_wordless(&rest[..at]));
+        let is_nearer = |start: usize| {
+            start < call || (start < quotation.end + rest.len() && is_wordless(&text[call..start]))
+        };
+        let is_parted = first_from(quotation.end).is_some_and(|it| is_nearer(mentions[it].bytes.start))
+            || (!is_adjacent && !self.sentences_in(quotation.end..call - 1).is_empty());
+        let note = self.notes.get(label).filter(|_| !is_parted)?;
+        let mention = first_from(note.start).filter(|&it| mentions[it].bytes.start < note.end)?;
+        let (lead, signal) = signal_before(text, mentions[mention].bytes.start);
+        let is_sure = signal != Signal::Other && (is_adjacent || is_long);
+        is_wordless(&text[note.start..lead.max(note.start)]).then_some(Source { mention, is_sure })
+    }
+
     pub fn source_of(&self, quotation: &Range<usize>) -> Option<Source> {
         let Self { prose: Prose { text, .. }, mentions, own, owners, .. } = self;
         let is_long = text[quotation.clone()].split([' ', '\n']).nth(LEAST_SURE_WORDS - 1).is_some();
@@ -261,6 +319,9 @@ impl<'a> Outline<'a> {
             is_sure: is_long && self.is_surely_quoted(quotation),
         });
 
+        if let Some(noted) = self.source_in_note(quotation, is_long) {
+            return earlier.or(Some(noted));
+        }
         let Some(&next) = own.get(split) else { return earlier };
         let (lead, signal) = signal_before(text, mentions[next].bytes.start);
         let gap = quotation.end..lead.max(quotation.end);
