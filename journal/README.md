@@ -145,6 +145,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [What is left in the dense stage](dense-stage-costs.md)
 - [An opening, and prefetches that are dropped](dense-opening.md)
 - [The largest searches, and recall where the nearest cells are empty](largest-searches-and-empty-cells.md)
+- [Wide rows that trained the codebook](dense-wide-recall.md)
 
 ## The token stage, and the rest of a search
 
@@ -169,6 +170,8 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Pacing writes on the search link](write-pacing.md)
 - [Upkeep outranks searches by its backlog](upkeep-by-backlog.md)
 - [Upkeep gives way, and other shares of a shard's cores](upkeep-gives-way.md)
+- [A slow replica was worse than a dead one](slow-replicas.md)
+- [One slow machine, and every write](one-slow-machine.md)
 
 ## Writes and merges
 
