@@ -9,7 +9,7 @@ use tidemark_workload::{CorpusShape, QueryShape, document_id};
 #[command(mut_arg("documents", |documents| documents.default_value("2500000")))]
 pub struct Options {
     pub folder: Option<PathBuf>,
-    /// The store is the first of this many partitions, a power of two. Every document is given a key in it
+    /// The store is the first of this many partitions. Every document is given a key in it
     #[arg(long, default_value_t = 2)]
     pub partitions: u8,
     /// Load all the partitions, each with its share of the documents, and search them together at rest
@@ -111,7 +111,7 @@ impl Options {
     pub fn key(&self, document: u64) -> DocKey {
         let mut key = DocKey::of(&document_id(document));
         if !self.cluster {
-            key.0[0] >>= self.partitions.ilog2();
+            key.0[0] = ((u16::from(key.0[0]) * (256 / u16::from(self.partitions))) >> 8) as u8;
         }
         key
     }
