@@ -1,4 +1,4 @@
-//! Searches that share a wave get their hits with their candidates.
+//! Searches that share a wave get their hits with their candidates, and wait little for their rounds.
 
 use std::time::Duration;
 
@@ -7,13 +7,14 @@ use serde_json::json;
 use tidemark_api::{Op, SearchRequest, Wait, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
+use tidemark_env::Kind;
 use tidemark_sim::{Shape, block_on, filings};
 use tidemark_wire::{
     Call,
     map::Role,
     shard::{Fetch, Rerank},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -85,6 +86,40 @@ fn scouts_and_a_round_for_token_scores_change_no_page() {
             "{partitions} partitions, {is_memory_short}"
         );
     }
+}
+
+#[test]
+fn a_slow_and_a_killed_shard_among_many_cost_no_search_and_little_time() {
+    block_on(async {
+        let network_delay = Duration::from_millis(2);
+        let (cluster, client) =
+            loaded(Shape { partitions: 16, replicas: 2, gateways: 1, network_delay, ..Shape::default() })
+                .await;
+        for shard in cluster.with_role(Role::Shard) {
+            cluster.bed.speed(&shard).set_search_cost(|_, kind| match kind {
+                Kind::Lookup => Duration::ZERO,
+                Kind::Search => Duration::from_millis(1),
+            });
+        }
+        sleep(seconds(1)).await;
+        let (slow, killed) = (replicas(&cluster, 7).await.remove(0), replicas(&cluster, 9).await.remove(0));
+        let faults = async {
+            sleep(Duration::from_millis(300)).await;
+            cluster.bed.speed(&slow).set_rivals(3);
+            cluster.kill(&killed);
+        };
+        let search = async |number| {
+            sleep(Duration::from_millis(2 * number)).await;
+            let query = SearchRequest { limit: Some(2), candidates: Some(10), ..filings::query(number) };
+            let began = Instant::now();
+            client.search(query).await.unwrap();
+            began.elapsed().as_millis()
+        };
+        let (mut took, ()) = tokio::join!(join_all((0..600).map(search)), faults);
+        took.sort_unstable();
+        let (median, p99) = (took[300], took[594]);
+        assert!(median < 55 && p99 < 100, "the median is {median} ms, and p99 {p99}");
+    });
 }
 
 #[test]
