@@ -46,13 +46,62 @@ The optimum is flat, so we took 0.5, for fewer further rounds. All rows have the
 
 On real text only half of the searches had a dense hint, since at that size most filters and required words leave few matches. The gateway's part fell too, from 524 to 437 µs, with shorter lists to merge.
 
-**These partitions are small.** For a large one, `--partitions 32` without `--cluster` takes an eighth of the searches as a scout, and gives the rest hints from its own earlier replies. That leaves out further rounds.
+## One partition of ten million
+
+The partitions above are small. The aim was that one of ten million, acting as one of 40, take 0.65 of 0.5.0's CPU. **On Zen 5 it took 0.73 to 0.86.**
+
+    partition FOLDER --partitions 40 --documents 10000000 --max-tokens 8 --token-bits 2 --seed 54 --searches 4000 --warm-up 6000
+
+It takes an eighth of the searches as a scout, and gives the rest hints from its own earlier replies. The builds took turns, at a load average of 67 to 140. Times are mean µs.
+
+| Run | Build | Keyword | Dense | Token, statistics and fetch | After the stages | All | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.5.0 | 484 | 335 | 36 | 7 | 861 | |
+| | 0.6.0 | 458 | 139 | 28 | 5 | 629 | 0.73 |
+| 2 | 0.5.0 | 483 | 339 | 37 | 7 | 866 | |
+| | 0.6.0 | 476 | 142 | 29 | 5 | 651 | 0.75 |
+| 3 | 0.5.0 | 466 | 309 | 32 | 6 | 814 | |
+| | 0.6.0 | 470 | 145 | 36 | 53 | 703 | 0.86 |
+
+In the last run the guard verified 3 GB again, presumably after a page-in. Two more pairs, each running at once, gave 0.84 and 0.81. Two such pairs had no hints:
+
+| | Keyword | Dense | All |
+| --- | --- | --- | --- |
+| 0.5.0 | 370, 446 | 259, 310 | 663, 798 |
+| 0.6.0 with no hints | 572, 581 | 259, 268 | 875, 897 |
+
+**So the hints are the whole gain,** about a fifth of the keyword stage and two fifths of the dense one. We had expected floors to bring the keyword stage below 0.5.0's, but they only pay for what
+[coarse cells](keyword-coarse-cells.md) cost short searches with AVX-512. Its new samples are in unpacking and adding the sparse lists. On Zen 3 those cells gained a quarter, so the ratio may be better there.
+
+| Alike | Not alike, or left out |
+| --- | --- |
+| The documents, the searches, the machine, files in memory, and a build without link-time optimization | Each build loaded its own store: 18 keyword segments against 14, and a tolerance of 0.042 against 0.058. Without hints both had a recall of 0.997 |
+| 0.5.0's benchmark was patched to take 40 partitions, and to make the same searches once before, untimed | That first pass was lacking in the runs with no hints |
+| | Further rounds, which both would have. Its own floors are a little lower than five scouts' would be |
+| | Writes, calls and the gateway |
 
 ## Waves
 
 Searches waited about 20 ms for a wave from 16 partitions on. The unloaded pace now stops at 15 ms, and still reaches 40 while searches queue. That is meant to pay for the scouts' round.
-**Neither latency has been measured.** Two real clusters of 40 ran side by side twice, but the machine was so crowded that both answered in a second. Their checked answers kept the promises.
-There the shards' time for hits was 1.5 to 2.3 times that of 0.5.0, about 20 µs more a partition, and we did not find out why.
+Real clusters of 40 ran three times on one machine, which was too crowded to show it. Their checked answers kept the promises.
+
+The simulation had 40 partitions of three one-core replicas, three gateways, a round trip of 4 ms and 900 searches a second. A gather took 1 ms, or 3 ms for 9% and 8 for 1%, so shards were two fifths busy.
+Hints saved no time there, so this is the scouts' cost without their gain. Each figure is p50 and p99 in ms, over 1,805 searches of which none was missed.
+
+| | Calm | One replica at a quarter of its speed | One killed | A whole partition at half its speed | Calls a second from each gateway |
+| --- | --- | --- | --- | --- | --- |
+| A pace of 40 ms, and no scouts | 66, 102 | 67, 108 | 66, 99 | 82, 138 | 2,840 |
+| 15 ms, and no scouts | 35, 54 | 37, 63 | 36, 55 | 41, 76 | 5,690 |
+| **15 ms, and scouts** | 52, 73 | 52, 81 | 52, 77 | 59, 91 | 5,720 |
+
+The pace takes 31 ms off the median, and doubles the calls. Scouts put 17 back. A slow partition costs them no more than it did, since it gathers in only one of their two rounds.
+
+## Why hits seemed dearer
+
+In the crowded clusters the shards' `fetch` was 1.5 to 2.3 times that of 0.5.0, about 20 µs more a partition. By arithmetic they now bring about 40 hits where 0.5.0 brought 120, so we looked at what the figure counts.
+Hits are now fetched inside the gather's job, and the meter gives `fetch` everything after the last stage: building the reply, freeing the search's memory, and the guard's check of all that the stages read.
+0.5.0 counted that under no kind of work. It is the column "After the stages" above, which is 5 to 7 µs, but was 53 and 69 in two runs in which the guard verified again. A fetch itself takes 10 µs in both builds.
+That is enough to explain the difference, though we did not profile those clusters. Nothing was changed.
 
 ## Not built
 
