@@ -111,3 +111,17 @@ The eight old parents' machines ran a second, empty cluster during the last load
 | Searches in that check | p99 was near their deadline of 2 s throughout. Of those sent to gateways that were never killed, 63 of 590 failed. Some failed before the kills, when a host was taking 45% of the machine with three voters |
 
 So the promises hold at that size, on saturated machines. The aim that an idle shard hardly wakes is not met.
+
+## Rehearsing three copies
+
+The next run was to load straight into 40 partitions of one copy, add copies, and then lose a shard, a gateway, the log's leader and a disk. It was rehearsed on one machine, with keys and TLS.
+
+| Question | Answer |
+| --- | --- |
+| How many rows move to the last codebook? | One partition was loaded at a fortieth of 360,000 a second. Its fourth and last codebook came at 1.1 million rows, which moved in 13 s. Puts were never slowed |
+| Are further shards dealt evenly, under `--replicas 1`? | Yes. 80 joined at once, and every partition then had three |
+| Do the faults cost searches? | With 80 shards, a million documents and 60 searches/s, none of 3,670 was missed, and p99 was 171 ms. With 120 shards, 2.4 million and 200/s, the machine was overloaded throughout, and 3.5% were shed. Neither run broke a promise |
+| How large are the records? | 16 MB for 100 s, or 2 MB with gzip |
+| What does the report cost? | 24 µs a document, so 160 minutes of one core for 400 million. Its largest parts are splitting the texts, 35%, and making them up, 35%. Each text is read twice, since scores need the word counts, and we found no simple way around that |
+
+With the samples taken out of the records, a report on 400 million gives latencies and misses in 36 s of CPU and 4.7 GB.
