@@ -13,9 +13,13 @@ use tokio::sync::oneshot;
 
 use super::{log_file::Format, log_queue::LogQueue};
 
-/// A round costs about half as much as a search. So rounds are this far apart...
-const BUSY_PAUSE: Duration = Duration::from_millis(12);
-/// ...for this long after one that served several readers. A lone reader never waits.
+/// A round costs about a third as much as a search. So under load rounds are this far apart at least...
+const LEAST_PAUSE: Duration = Duration::from_millis(12);
+/// ...and then wait for so many reads to share one...
+const ENOUGH_READS: usize = 8;
+/// ...but no longer than this, in all. See `journal/walls.md` for the trade between CPU and time.
+const MOST_PAUSE: Duration = Duration::from_millis(50);
+/// Load lasts this long after a round that served several readers. A lone reader never waits.
 const BUSY_FOR: Duration = Duration::from_millis(250);
 /// Well within the bound of the log's queue.
 const WRITE_BYTES: usize = 1 << 20;
@@ -27,6 +31,8 @@ pub struct ReadLog(Arc<(Mutex<State>, Condvar)>);
 struct State {
     waiting: Vec<(ReadEvents, oneshot::Sender<()>)>,
     round_began: Option<Instant>,
+    /// The writer sleeps until so many are waiting.
+    wanted: usize,
 }
 
 impl ReadLog {
@@ -46,7 +52,7 @@ impl ReadLog {
         let (mut lines, mut is_failing, mut busy_until) = (String::new(), false, Instant::now());
         loop {
             let mut state = state.lock();
-            state.round_began = None;
+            (state.round_began, state.wanted) = (None, 1);
             added.wait_while(&mut state, |state| state.waiting.is_empty());
             let (round, began) = (std::mem::take(&mut state.waiting), Instant::now());
             state.round_began = Some(began);
@@ -73,9 +79,18 @@ impl ReadLog {
             }
             round.into_iter().filter(|_| is_kept).for_each(|(_, kept)| _ = kept.send(()));
             if began < busy_until {
-                thread::sleep(BUSY_PAUSE.saturating_sub(began.elapsed()));
+                self.let_reads_gather(began);
             }
         }
+    }
+
+    fn let_reads_gather(&self, last_round: Instant) {
+        let (state, added) = &*self.0;
+        let mut state = state.lock();
+        state.wanted = ENOUGH_READS;
+        added.wait_while_until(&mut state, |it| it.waiting.len() < ENOUGH_READS, last_round + MOST_PAUSE);
+        drop(state);
+        thread::sleep(LEAST_PAUSE.saturating_sub(last_round.elapsed()));
     }
 }
 
@@ -85,7 +100,9 @@ impl ReadKeeper for ReadLog {
         let mut state = state.lock();
         if state.round_began.is_none_or(|began| began.elapsed() < READ_KEEPING_TIME) {
             state.waiting.push((events, kept));
-            added.notify_one();
+            if state.waiting.len() == state.wanted {
+                added.notify_one();
+            }
         }
         answer
     }
@@ -119,6 +136,32 @@ mod tests {
                 });
             }
         });
+    }
+
+    #[test]
+    fn under_load_a_round_waits_for_enough_reads_but_not_for_ever() {
+        let rounds = Arc::new(Mutex::new(Vec::new()));
+        let (noted, (let_sync, may_sync)) = (rounds.clone(), std::sync::mpsc::channel());
+        let sync = move || {
+            noted.lock().push(Instant::now());
+            may_sync.recv().map_err(io::Error::other)
+        };
+        let log = ReadLog::start(LogQueue::start(io::sink(), 1 << 20).unwrap(), Format::Text, sync).unwrap();
+        let keep = || log.keep(ReadEvents { caller: ("key", "ann".into()), subjects: vec!["a".into()] });
+        // Two reads come during the first round, and so share the second. One more comes during that.
+        let (mut answers, mut shared_after) = (vec![keep()], Instant::now());
+        for (round, reads) in [(1, 2), (2, 1), (3, 0)] {
+            while rounds.lock().len() < round {
+                thread::sleep(Duration::from_millis(1));
+            }
+            answers.extend((0..reads).map(|_| keep()));
+            if round == 1 {
+                shared_after = Instant::now();
+            }
+            let_sync.send(()).unwrap();
+        }
+        assert!(answers.into_iter().all(|answer| answer.blocking_recv().is_ok()));
+        assert!(rounds.lock()[2] >= shared_after + MOST_PAUSE);
     }
 
     #[test]
