@@ -105,6 +105,10 @@ Such a search leaves a corrected filing out until the other indexes commit again
 so a rule that shows the first shows the second, until the text comes. The same goes for a text that is corrected out of the wall before its vectors are, which looks like a mended typo.
 And a revision's first vectors are taken for those of all its drafts. Dating them too would hide each new filing from the very session that wrote it. A move that takes a new revision has none of these.
 
+**What I missed.** A tester upgraded a cluster that had holds. Corrections by the earlier program have no times, so those holds pair any drafts of one revision, which the 15 s rule had mostly hidden. An old row does not say whether it is a correction. That is an open bug.
+
+With 400,000 passages, walls that hide 1% now cost 1.02-1.06, and the least mean recall at 1%, 50% and 99% is 0.981, 0.982 and 0.995. That is one run, on a busy machine.
+
 Following the vectors found three more bugs:
 
 - A colleague's receipt showed the number and scores of a walled revision's vectors, beside a text that passed. Such a hit is now withheld.
@@ -127,3 +131,16 @@ A round's write and sync take about 0.3 ms of CPU, which at 700 a second is 7%. 
 Answering after the write, and syncing later, would cost no time. But a power cut could then lose the record of an answer that was sent.
 
 The wait comes after staleness is judged, so the gate adds it to the answer's figures and checks the limit again.
+
+That still missed 10% at 100 searches a second, where a round served one or two reads. A write and a sync took 228 µs of CPU on ext4 and 1,634 on tmpfs. Without the `fallocate` that each sync made, they take 166 and 16.
+By itself that gained nothing that showed on ext4, since waking three threads costs as much again. So more reads must share a round. These ran as above, with random arrivals, a log on ext4, and a load of 90-230 on 32 cores:
+
+| Searches a second | Before | No `fallocate`, 12 ms | Then until 6 reads or 30 ms | 6 or 50 ms | 8 or 50 ms, chosen |
+| --- | --- | --- | --- | --- | --- |
+| 30 | 1.17 | 1.24 | 1.25 | 1.26 | 1.15 |
+| 100 | 1.21, 1.19, 1.17 | 1.24 | 1.11 | 1.07 | 1.05, 1.06, 1.03 |
+| 300 | 1.11, 1.15, 1.08 | 1.16 | 1.10 | 1.11 | 1.09, 1.10, 1.08 |
+| Added to the median at 100 | 11 ms | 9 ms | 18 ms | 25 ms | 30 ms |
+
+The middle three columns are of one run, and the outer two of others. At 300 a second, half of what is left is outside the log's threads. At 30 a read is mostly alone and pays for a whole sync, which is 1% of a core.
+It is a poor trade for whoever has cores to spare: 20 ms of each read buy 2% of a core, and a script with two to seven reads in flight waits 50 ms for each. `MOST_PAUSE` at 12 ms undoes it.

@@ -134,6 +134,19 @@ fn a_correction_across_the_wall_shows_no_vectors_from_behind_it() {
     }
 }
 
+/// An open bug: earlier releases kept no times of corrections, and a hold from before the upgrade still has the drafts.
+#[test]
+#[should_panic(expected = "the walled draft's vector is read")]
+fn a_correction_by_an_earlier_release_shows_no_vectors_from_behind_the_wall() {
+    let (mut history, _disk, store) = loaded(20);
+    let [walled, _] = [WALLED, OPEN].map(|court| put(&mut history, 1, (2, court.into(), court)));
+    for index in Index::ALL {
+        history.commits[index].iter_mut().for_each(|(record, _)| record.is_of_earlier_release = true);
+    }
+    history.feed(&store);
+    assert!(!is_read(&store, walled), "the walled draft's vector is read");
+}
+
 #[test]
 fn a_patch_takes_the_vectors_with_it() {
     let (mut history, _disk, store) = loaded(20);
