@@ -284,6 +284,66 @@ fn text_that_is_squeezed_cut_off_or_on_a_dark_pattern_refuses_the_file_and_is_ne
     }
 }
 
+fn stores_the_name(body: &str) -> bool {
+    let rest = read(docx(body, &[]), Leniency { allow_gaps: true, accept_changes: false });
+    rest.is_ok_and(|it| it.text.contains("Zebulon"))
+}
+
+#[test]
+fn text_that_is_pushed_out_of_its_row_or_off_the_page_is_never_given() {
+    let (line, tab) = ("The witness is Zebulon", "<w:r><w:tab/></w:r>");
+    let in_row = |own: &str, content: &str| table(&[row(&exactly(280), &[(own, content)])]);
+    let in_table = |own: &str| {
+        format!(
+            "<w:tbl><w:tblPr>{own}</w:tblPr>{}</w:tbl>",
+            row(&exactly(280), &[("", &paragraph("", line))])
+        )
+    };
+    let styled = |own: &str| format!("<w:p>{}</w:p>", run(own, line));
+    let after_stop = |kind, twips| {
+        let stop = format!(r#"<w:tabs><w:tab w:val="{kind}" w:pos="{twips}"/></w:tabs>"#);
+        format!("<w:p><w:pPr>{stop}</w:pPr>{tab}{}</w:p>", run("", line))
+    };
+    let margin = |side, twips| format!(r#"<w:{side} w:w="{twips}"/>"#);
+    // A body that shows the name with the first of two values, and hides it with the second.
+    type Case<'a> = (&'a dyn Fn(i32) -> String, [i32; 2]);
+    let cases: [Case; 13] = [
+        (&|it| in_row("", &paragraph(&format!(r#"<w:ind w:left="{it}"/>"#), line)), [200, 1800]),
+        (&|it| in_row("", &paragraph(&format!(r#"<w:ind w:firstLine="{it}"/>"#), line)), [200, 1800]),
+        (&|it| in_row(&format!("<w:tcMar>{}</w:tcMar>", margin("left", it)), &styled("")), [200, 1800]),
+        (&|it| in_row(&format!("<w:tcMar>{}</w:tcMar>", margin("top", it)), &styled("")), [20, 600]),
+        (&|it| in_table(&format!("<w:tblCellMar>{}</w:tblCellMar>", margin("top", it))), [20, 600]),
+        (&|it| in_row("", &format!("<w:p>{}{}</w:p>", tab.repeat(it as usize), run("", line))), [0, 5]),
+        (&|it| in_row("", &styled(&format!(r#"<w:spacing w:val="{it}"/>"#))), [10, 100]),
+        (&|it| in_row("", &styled(&format!(r#"<w:w w:val="{it}"/>"#))), [110, 300]),
+        (
+            &|it| in_row("", &styled(&format!(r#"<w:rFonts w:ascii="Courier New"/><w:sz w:val="{it}"/>"#))),
+            [18, 24],
+        ),
+        (&|it| in_table(&margin("tblInd", it)), [-108, -6000]),
+        (&|it| in_table(&margin("tblInd", it)), [720, 14000]),
+        (&|it| after_stop("left", it), [4320, 15000]),
+        (&|it| styled(&format!(r#"<w:w w:val="{it}"/><w:spacing w:val="-30"/>"#)), [100, 33]),
+    ];
+    for (body, [harmless, hiding]) in cases {
+        assert!(stores_the_name(&body(harmless)), "{}", body(harmless));
+        assert!(!stores_the_name(&body(hiding)), "{}", body(hiding));
+    }
+    assert!(stores_the_name(&(after_stop("left", 13000) + r#"<w:sectPr><w:pgSz w:w="15840"/></w:sectPr>"#)));
+    assert!(stores_the_name(&in_row("", &after_stop("right", 2600))));
+    assert!(stores_the_name(&in_row("", &format!("<w:p>{}{}</w:p>", run("", line), tab.repeat(9)))));
+}
+
+#[test]
+#[should_panic(expected = "both names are stored")]
+fn text_under_a_shaded_frame_or_left_of_its_cell_is_never_given() {
+    let frame =
+        r#"<w:framePr w:w="4000" w:wrap="none" w:vAnchor="text" w:y="-280"/><w:shd w:fill="000000"/>"#;
+    let covered = paragraph("", "Zebulon") + &paragraph(frame, " ");
+    let outdented = table(&[row("", &[("", &paragraph(r#"<w:ind w:left="-1200"/>"#, "Zebulon"))])]);
+    assert_eq!([covered, outdented].map(|it| stores_the_name(&it)), [false; 2], "both names are stored");
+}
+
 #[test]
 #[should_panic(expected = "a signature fails its file")]
 fn a_picture_in_front_of_empty_lines_is_taken() {

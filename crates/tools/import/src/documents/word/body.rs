@@ -22,6 +22,8 @@ const REMOVED: [&str; 3] = ["del", "moveFrom", "cellDel"];
 pub struct Writer<'s, 'a, 'i> {
     styles: &'s Styles<'a, 'i>,
     numbering: Numbering<'a, 'i>,
+    /// In points.
+    page_width: f32,
     pub paragraphs: Vec<String>,
     /// The paragraphs, counted from 1, that have left text out, each with the cause.
     pub unread: Vec<(usize, Look)>,
@@ -45,13 +47,14 @@ pub struct Writer<'s, 'a, 'i> {
 }
 
 impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
-    pub fn new(styles: &'s Styles<'a, 'i>, numbering: Numbering<'a, 'i>) -> Self {
+    pub fn new(styles: &'s Styles<'a, 'i>, numbering: Numbering<'a, 'i>, page_width: f32) -> Self {
         let (paragraphs, unread, cramped, boxes, anchored, fields, called) = Default::default();
         let (has_changes, has_comments, has_foreign_part, open, open_unread, is_in_margin) =
             Default::default();
         Self {
             styles,
             numbering,
+            page_width,
             paragraphs,
             unread,
             boxes,
@@ -135,7 +138,7 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
         self.has_changes |= is_removed || has_mark(ADDED);
         let label = if is_removed { None } else { self.numbering.label(paragraph, self.styles) };
         self.cramped.extend(cut_off(paragraph, self.styles));
-        self.cramped.extend(is_crushed(paragraph, self.styles).then(|| paragraph.id()));
+        self.cramped.extend(is_crushed(paragraph, self.styles, self.page_width).then(|| paragraph.id()));
         let start = self.open.len();
         self.children(paragraph, Some(paragraph));
         if let Some(label) = label.filter(|_| !self.open[start..].trim().is_empty()) {

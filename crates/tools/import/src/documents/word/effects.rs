@@ -30,12 +30,8 @@ pub fn look(run: Node, properties: &[Node], size: f32) -> Look {
         let edge = |key| attribute(property, key).and_then(|it| points(it, 12_700.0)).unwrap_or(0.0);
         let (is_readable, fault) = match name(property) {
             harmless if HARMLESS.split(' ').any(|it| it == harmless) => return None,
-            "w" => {
-                let percent =
-                    attribute(property, "val").and_then(|it| it.trim_end_matches('%').parse::<f32>().ok());
-                (percent.is_none_or(|it| it == 0.0 || it >= 100.0 * LEAST_WIDTH), Look::Cramped)
-            }
-            "spacing" => (length() >= -MOST_CONDENSING * size, Look::Cramped),
+            "w" => (scale(properties) >= LEAST_WIDTH, Look::Cramped),
+            "spacing" => (length() >= -MOST_CONDENSING * size * scale(properties), Look::Cramped),
             "fitText" => (
                 length() == 0.0 || length() >= LEAST_WIDTH * size * fitted_width(run, property),
                 Look::Cramped,
@@ -51,6 +47,13 @@ pub fn look(run: Node, properties: &[Node], size: f32) -> Look {
         (!is_readable).then_some(fault)
     };
     all.filter(|it| find(name(*it)) == Some(*it)).find_map(fault).unwrap_or(Look::Shown)
+}
+
+/// How wide letters are drawn, in shares of their usual width.
+pub fn scale(properties: &[Node]) -> f32 {
+    let written = properties.iter().find_map(|it| attribute(child(*it, "w")?, "val"));
+    let percent = written.and_then(|it| it.trim_end_matches('%').parse::<f32>().ok());
+    percent.filter(|it| *it != 0.0).map_or(1.0, |it| it / 100.0)
 }
 
 /// That of all the runs which share the width, in shares of the font's size.

@@ -112,7 +112,7 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
     let margins = margins.iter().map(|xml| parse(xml)).collect::<Result<Vec<_>, _>>()?;
 
     let styles = Styles::of(styles.root_element());
-    let mut writer = Writer::new(&styles, Numbering::of(numbering.root_element()));
+    let mut writer = Writer::new(&styles, Numbering::of(numbering.root_element()), room::page_width(body));
     writer.blocks(body);
     margins.iter().for_each(|margin| writer.margin(margin.root_element()));
     writer.notes(notes.each_ref().map(Xml::root_element));

@@ -14,6 +14,8 @@ const LINE: f32 = 1.15;
 const LEAST_LINE: f32 = 0.55;
 /// That of a page's text, for a cell or a frame that names none.
 const USUAL_WIDTH_POINTS: f32 = 468.0;
+/// The distance between tab stops, past a paragraph's own.
+const TAB_POINTS: f32 = 36.0;
 const UNITS_PER_POINT: f32 = 12_700.0;
 
 /// A length in points. A bare number is in so many parts of one.
@@ -55,7 +57,7 @@ struct Room {
 /// The paragraphs that may not show whole in this cell, text box or framed paragraph.
 pub fn cut_off(holder: Node, styles: &Styles) -> Vec<NodeId> {
     let room = match name(holder) {
-        "tc" => cell(holder),
+        "tc" => cell(holder, styles),
         "txbxContent" => text_box(holder),
         _ => frame(holder, styles),
     };
@@ -81,8 +83,8 @@ fn fill(block: Node, styles: &Styles, room: &mut Room, cut: &mut Vec<NodeId>) {
         "tr" => {
             let (cells, top) = (Vec::from_iter(block.children().filter(|it| name(*it) == "tc")), room.height);
             for &cell in &cells {
-                let mut own =
-                    Room { width: cell_width(cell).unwrap_or(room.width / cells.len() as f32), height: top };
+                let width = cell_width(cell, styles).unwrap_or(room.width / cells.len() as f32);
+                let mut own = Room { width, height: top - padding(cell, styles, &["top"]).unwrap_or(0.0) };
                 fill(cell, styles, &mut own, cut);
                 room.height = room.height.min(own.height);
             }
@@ -92,16 +94,58 @@ fn fill(block: Node, styles: &Styles, room: &mut Room, cut: &mut Vec<NodeId>) {
 }
 
 /// Whether a paragraph's lines are too low for its letters, or it is pushed off the page.
-pub fn is_crushed(paragraph: Node, styles: &Styles) -> bool {
+pub fn is_crushed(paragraph: Node, styles: &Styles, page_width: f32) -> bool {
     const MARGIN_POINTS: f32 = 144.0;
-    const WIDEST_PAGE_POINTS: f32 = 1000.0;
-    let indent = |key| {
-        styles.paragraph_properties(paragraph).find_map(|it| twips(child(it, "ind")?, key)).unwrap_or(0.0)
-    };
-    let start = indent("left") + indent("start");
-    let edges = [start, start + indent("firstLine") - indent("hanging"), indent("right") + indent("end")];
-    let Lines { height, size, .. } = Lines::of(paragraph, styles, USUAL_WIDTH_POINTS);
-    height < LEAST_LINE * size || edges.iter().any(|it| !(-MARGIN_POINTS..WIDEST_PAGE_POINTS).contains(it))
+    let tables = paragraph.ancestors().filter(|it| name(*it) == "tbl");
+    let indent_of = |table| styles.table_properties(table).find_map(|it| twips(child(it, "tblInd")?, "w"));
+    let origin = tables.filter_map(indent_of).sum::<f32>();
+    let Indents { first, start, end } = Indents::of(paragraph, styles);
+    let Lines { height, size, last_stop, .. } = Lines::of(paragraph, styles, USUAL_WIDTH_POINTS);
+    let edges = [origin + first, origin + start, last_stop, end];
+    height < LEAST_LINE * size || edges.iter().any(|it| !(-MARGIN_POINTS..page_width).contains(it))
+}
+
+/// That of the widest page, in points.
+pub fn page_width(body: Node) -> f32 {
+    const LETTER_PAPER_POINTS: f32 = 612.0;
+    let sizes = body.descendants().filter(|it| name(*it) == "pgSz");
+    sizes
+        .filter_map(|it| twips(it, "w"))
+        .filter(|it| *it > 0.0)
+        .reduce(f32::max)
+        .unwrap_or(LETTER_PAPER_POINTS)
+}
+
+/// In points. `first` is where the first line starts.
+struct Indents {
+    first: f32,
+    start: f32,
+    end: f32,
+}
+
+impl Indents {
+    fn of(paragraph: Node, styles: &Styles) -> Self {
+        let indent = |key| {
+            styles.paragraph_properties(paragraph).find_map(|it| twips(child(it, "ind")?, key)).unwrap_or(0.0)
+        };
+        let start = indent("left") + indent("start");
+        Self {
+            first: start + indent("firstLine") - indent("hanging"),
+            start,
+            end: indent("right") + indent("end"),
+        }
+    }
+}
+
+/// The paragraph's own next tab stop: its place, and whether text starts there.
+fn next_stop(paragraph: Node, styles: &Styles, after: f32) -> Option<(f32, bool)> {
+    let lists = styles.paragraph_properties(paragraph).filter_map(|it| child(it, "tabs"));
+    let stops =
+        lists.flat_map(|it| it.children()).filter_map(|it| Some((twips(it, "pos")?, attribute(it, "val")?)));
+    let later = stops.filter(|&(place, kind)| place > after && !["clear", "bar"].contains(&kind));
+    later
+        .min_by(|one, other| one.0.total_cmp(&other.0))
+        .map(|(place, kind)| (place, ["left", "start"].contains(&kind)))
 }
 
 fn spacing<'a>(paragraph: Node<'a, '_>, styles: &Styles<'a, '_>, key: &str) -> Option<&'a str> {
@@ -114,20 +158,37 @@ struct Lines {
     height: f32,
     /// That of the largest font.
     size: f32,
+    /// The furthest of the paragraph's own tab stops at which text starts.
+    last_stop: f32,
 }
 
 impl Lines {
     fn of(paragraph: Node, styles: &Styles, width: f32) -> Self {
         let is_own = |run: &Node| run.ancestors().find(|it| name(*it) == "p") == Some(paragraph);
-        let (mut widths, mut size) = (vec![0.0], None::<f32>);
+        let Indents { first, start, end } = Indents::of(paragraph, styles);
+        // Where the text ends before each break, as if no line wrapped. Spaces and tabs count once text follows them.
+        let (mut ends, mut place, mut size) = (vec![None], first, None::<f32>);
+        let (mut stop, mut last_stop) = (0.0, 0.0_f32);
         for run in paragraph.descendants().filter(|it| name(*it) == "r").filter(is_own) {
             for part in run.children() {
                 match (name(part), part.text()) {
-                    ("br" | "cr", _) => widths.push(0.0),
+                    ("br" | "cr", _) => {
+                        ends.push(None);
+                        place = start;
+                    }
+                    ("tab", _) => match next_stop(paragraph, styles, place) {
+                        Some((own, true)) => (place, stop) = (own, own),
+                        Some((_, false)) => {}
+                        None => place = ((place / TAB_POINTS).floor() + 1.0) * TAB_POINTS,
+                    },
                     ("t", Some(text)) => {
                         let own = styles.font_size(run, paragraph);
-                        *widths.last_mut().expect("it has one") +=
-                            own * text.chars().map(letter_width).sum::<f32>();
+                        if !text.trim().is_empty() {
+                            let width = styles.width(run, paragraph, text.trim_end());
+                            *ends.last_mut().expect("it has one") = Some(place + width);
+                            last_stop = last_stop.max(stop);
+                        }
+                        place += styles.width(run, paragraph, text);
                         size = size
                             .into_iter()
                             .chain(text.contains(char::is_alphanumeric).then_some(own))
@@ -138,8 +199,8 @@ impl Lines {
             }
         }
         // Breaks at its end hide nothing.
-        while widths.len() > 1 && widths.last() == Some(&0.0) {
-            widths.pop();
+        while ends.len() > 1 && ends.last() == Some(&None) {
+            ends.pop();
         }
         let size =
             size.unwrap_or_else(|| styles.font_size(child(paragraph, "pPr").unwrap_or(paragraph), paragraph));
@@ -153,12 +214,23 @@ impl Lines {
             // 240 is single spacing.
             (Some(line), _) => LINE * size * line / 12.0,
         };
-        Self { count: widths.iter().map(|it| (it / width.max(size)).ceil().max(1.0)).sum(), height, size }
+        let lines = |place: f32| ((place - start) / (width - start - end).max(size)).ceil().max(1.0);
+        Self { count: ends.iter().map(|it| it.map_or(1.0, lines)).sum(), height, size, last_stop }
     }
 }
 
-fn cell_width(cell: Node) -> Option<f32> {
-    const PADDING_POINTS: f32 = 10.8;
+/// A cell's margin on one side, which may have two names.
+fn padding(cell: Node, styles: &Styles, names: &[&str]) -> Option<f32> {
+    let of_table = styles.table_properties(cell.ancestors().find(|it| name(*it) == "tbl")?);
+    let own = child(cell, "tcPr").and_then(|it| child(it, "tcMar"));
+    let mut all = own.into_iter().chain(of_table.filter_map(|it| child(it, "tblCellMar")));
+    all.find_map(|margins| twips(names.iter().find_map(|it| child(margins, it))?, "w"))
+}
+
+fn cell_width(cell: Node, styles: &Styles) -> Option<f32> {
+    const USUAL_PADDING_POINTS: f32 = 5.4;
+    let sides = [["left", "start"], ["right", "end"]]
+        .map(|it| padding(cell, styles, &it).unwrap_or(USUAL_PADDING_POINTS));
     let table = cell.ancestors().find(|it| name(*it) == "tbl")?;
     let columns =
         child(table, "tblGrid").into_iter().flat_map(|it| it.children()).filter_map(|it| twips(it, "w"));
@@ -168,7 +240,7 @@ fn cell_width(cell: Node) -> Option<f32> {
         .filter(|it| attribute(*it, "type") == Some("dxa"));
     Some(own.and_then(|it| twips(it, "w")).unwrap_or(0.0).max(in_grid))
         .filter(|it| *it > 0.0)
-        .map(|it| it - PADDING_POINTS)
+        .map(|it| it - sides[0] - sides[1])
 }
 
 fn span(cell: Node) -> usize {
@@ -188,7 +260,7 @@ fn is_merged(cell: Node, way: &str) -> bool {
         .is_some_and(|it| attribute(it, "val") != Some("restart"))
 }
 
-fn cell(cell: Node) -> Option<Room> {
+fn cell(cell: Node, styles: &Styles) -> Option<Room> {
     let row = cell.ancestors().find(|it| name(*it) == "tr")?;
     let continues =
         |row: &Node| row.children().any(|it| is_merged(it, "vMerge") && column(it) == column(cell));
@@ -203,7 +275,8 @@ fn cell(cell: Node) -> Option<Room> {
     };
     let merged = row.next_siblings().skip(1).filter(|it| name(*it) == "tr").take_while(continues);
     let height = iter::once(row).chain(merged).map(exact_height).sum::<Option<f32>>()?;
-    let width = cell_width(cell).unwrap_or(USUAL_WIDTH_POINTS);
+    let height = height - padding(cell, styles, &["top"]).unwrap_or(0.0);
+    let width = cell_width(cell, styles).unwrap_or(USUAL_WIDTH_POINTS);
     let direction = child(cell, "tcPr").and_then(|it| value(it, "textDirection"));
     let is_upright = direction.is_some_and(|it| !["lrTb", "tb"].contains(&it));
     Some(if is_upright { Room { width: height, height: width } } else { Room { width, height } })

@@ -4,13 +4,21 @@ use std::{collections::HashMap, iter};
 
 use roxmltree::Node;
 
-use super::{attribute, child, effects, is_on, name, room::points, shapes::Fill, value};
+use super::{
+    attribute, child, effects, is_on, name,
+    room::{letter_width, points, twips},
+    shapes::Fill,
+    value,
+};
 use crate::{documents::Colour, source::markup::Font};
 
 /// Ends a circle of styles that are based on each other.
 const MOST_ANCESTORS: usize = 32;
 /// Nobody reads smaller type.
 const LEAST_POINTS: f32 = 1.5;
+/// Parts of the names of fonts whose letters are all of one width, and that width in shares of the size.
+const TYPEWRITERS: [&str; 4] = ["courier", "consol", "mono", "typewriter"];
+const TYPEWRITER_WIDTH: f32 = 0.6;
 
 pub struct Styles<'a, 'i> {
     by_id: HashMap<&'a str, Node<'a, 'i>>,
@@ -77,6 +85,11 @@ impl<'a, 'i> Styles<'a, 'i> {
         self.lineage(child(table, "tblPr").and_then(|own| value(own, "tblStyle")))
     }
 
+    /// A table's properties, its own first.
+    pub fn table_properties(&self, table: Node<'a, 'i>) -> impl Iterator<Item = Node<'a, 'i>> {
+        iter::once(table).chain(self.of_table(table)).filter_map(|it| child(it, "tblPr"))
+    }
+
     /// The properties of a run, or of a paragraph's mark. Its own come first.
     fn run_properties(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> Vec<Node<'a, 'i>> {
         let own_style = self.lineage(child(run, "rPr").and_then(|own| value(own, "rStyle")));
@@ -92,12 +105,23 @@ impl<'a, 'i> Styles<'a, 'i> {
         size(&self.run_properties(run, paragraph))
     }
 
+    /// The usual width of some of a run's text, in points.
+    pub fn width(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>, text: &str) -> f32 {
+        let properties = self.run_properties(run, paragraph);
+        let font = font_name(&properties).unwrap_or_default();
+        let is_typed = font
+            .split(' ')
+            .any(|word| word != "monotype" && TYPEWRITERS.iter().any(|it| word.starts_with(it)));
+        let size = size(&properties) * effects::scale(&properties);
+        let gap = properties.iter().find_map(|it| twips(child(*it, "spacing")?, "val")).unwrap_or(0.0);
+        text.chars().map(|it| gap + size * if is_typed { TYPEWRITER_WIDTH } else { letter_width(it) }).sum()
+    }
+
     /// The look of a run's text, and its font.
     pub fn of_run(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> (Look, Font) {
         let properties = self.run_properties(run, paragraph);
         let find = |wanted: &str| properties.iter().find_map(|it| child(*it, wanted));
-        let font = properties.iter().find_map(|it| attribute(child(*it, "rFonts")?, "ascii"));
-        let font = font.map_or(Font::Usual, |name| Font::named(&name.to_lowercase()));
+        let font = font_name(&properties).map_or(Font::Usual, |name| Font::named(&name));
 
         let fill = find("textFill");
         let ink = match fill.and_then(Fill::among) {
@@ -164,6 +188,11 @@ impl<'a, 'i> Styles<'a, 'i> {
         };
         own.or_else(|| paragraph.ancestors().find_map(around).unwrap_or(Some(Colour::WHITE.into())))
     }
+}
+
+/// In lower case.
+fn font_name(properties: &[Node]) -> Option<String> {
+    properties.iter().find_map(|it| attribute(child(*it, "rFonts")?, "ascii")).map(str::to_lowercase)
 }
 
 /// In points. A run in a script such as Arabic has a size of its own.
