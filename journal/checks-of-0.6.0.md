@@ -60,11 +60,34 @@ The outside check of an upgrade missed 52 searches beside the other steps of CI,
 The new test of an overload of dear searches first allowed 2% of slow misses, was eased to 12.5% by its author, and still failed 5 runs of 14, since scenario tests are not fully seeded.
 Its bound on throughput stays a test. Its bound on slow misses is back at 2%, as an expected failure, so nothing guards today's 9-13%.
 
+## A tester on the last changes
+
+A model that wrote none of the code tried real processes, built from d1e10b37 or 90803987, on a busy machine. It found two leaks and one false claim.
+
+| Tried | Result |
+| --- | --- |
+| Walls: 60 filings with five rounds of edits, corrections and patches across a wall, read at mixes of five holds. Again after expiry, kills and a split | Three seeds, 6,150 requests: no leak, and no filing missing |
+| The same, written by acf4ed1d and then upgraded | **A leak.** Older programs did not note corrections, so a walled draft's vectors show at holds from before the upgrade. It is a known issue. 0.5.0 itself was not run |
+| Three clusters that differ only in their walled vectors, with fleets ahead and behind | 484 requests each, and no difference, `left_out` included |
+| 201 requests before and after walled filings arrive: warnings, facets, lists, `cites`, checks and mcp. 137 receipts of an admin. The console with a token | No difference but scores, and no leak. A check's receipt does show which of its citations are withheld, as for seals |
+| `--audit-reads`, with 14 kills and four spells in which a limit on file size stopped the log | All 5,642 answered reads were logged. No disk was really full |
+| A proxy keeps batches, and passes them on after a correction, a patch, a release or a lift | Nothing undone, and no wrong report. **`import` and `patch` send no copy of a late batch,** though the changelog said so. Import waits until it is searchable, which is exempt. `encode` copied after 0.4 s |
+| `patch` beside seven kinds of change. `import` of a file, of a pipe and after a kill, beside corrections | Every correction stayed |
+| `encode` after a restore with 550 stale vectors of 1,100, three kills and patches. A lost bookmark, and withheld corrections | Every vector was of its text |
+| Sessions and deletes for 70 s, with one shard or voter at a time paused in bursts | 11,334 searches: none went back, and no delete returned |
+| 49 PDF files, of which 39 hide a name | Two stored it, and Poppler shows both. A red `FILED` across the text fails its file |
+| 37 Word files, of which 32 try to hide a name | **14 stored a name that LibreOffice does not show.** Eleven no longer do |
+
+Lines in a fixed row had been counted without margins, indents, tabs, spacing or a typewriter's wide letters, and nothing looked at a table's indent or the page's width.
+With those, the same 1,641 of 2,050 public Word files load as before. Still stored are text under a shaded frame, text left of its cell, and text that a table's style darkens. So are two that can barely be read: black on dark blue, and a subscript of 2.5 points.
+
+One false alarm: a correction that changes only fields is a patch, so its old vectors rightly pass.
+
 ## Not done
 
 - 1,000 seeds of `stories` and of `rules` on one build; the tests on two cores; CI beside busy loops.
 - The reviewers' scripts and new seeds on anything after e3c5fdd2. [There](outside-checks-of-the-speed-work.md), 100 `upgrades` seeds passed.
-- A second reader for the split's emptied child. A tester for the last fixes to walls, import's stamps, the audit log and endless merges.
+- A second reader for the split's emptied child. A tester for the last fixes to the audit log of deletes, and to endless merges.
 - Fair shares on quiet cores: beside dear searches, a light key was refused 17 times of 71 in one run.
 - Scouts against 0.5.0 on a large partition, and their latency.
 - On real processes: the 413 for a large batch of new words, which ended one shard in two runs before it, and the disk's smaller reserve at the full rate.
@@ -75,7 +98,6 @@ Its bound on throughput stays a test. Its bound on slow misses is back at 2%, as
 [Earlier ones](leads-of-0.5.0.md), and [those that have been followed](leads-of-0.6.0.md), have their own entries.
 
 - A quick run of `rules` seeds ended once with no output at a load of 500, and passed when run again to see why. The test now prints how the program ended.
-- `patch` stamps each batch as it is sent, so it can replace a field that was corrected while the command ran.
 - A plain search doubled in cost after 900,000 redactions.
 - At 40 partitions, shards' fetching took 1.5-2.3 times as long as 0.5.0's, on a crowded machine.
 - A child that is refilled from its parent after a second recovery inherits the lifts of its own old basis. That is from reading.
