@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Iterable, Iterator
 
 from corpus import Json
+from history import LOST, UNSENT
 from model import Verdict
 
 # The docs give two seconds for an election and no bound for the whole pause. This leaves time for one
@@ -20,6 +21,8 @@ ACROSS_A_SPLIT = {
 
 ACROSS_AN_UPGRADE = {"citable.hits": "upgrade.receipt", "since.complete": "upgrade.since"}
 SEARCHES = ("search", "page", "since")
+# A search has 2 s, and a gateway gives up once its next attempt, up to 0.64 s on, would be too late.
+OUT_OF_TIME_SECONDS = 1.3
 
 
 class Events:
@@ -52,10 +55,17 @@ class Events:
             before, mixed = it["levels"]
             yield "upgrade.waits", it["is_refused"] and it["versions"] == 2 and before == mixed, it
             yield "upgrade.ends", it["level"] == before + 1, it
+        for search in filter(may_differ, self.searches):
+            yield "upgrade.warning", any(it["start"] < search["end"] for it in self.upgrades), search["n"]
         for calm in self.calms:
             for search in self.searches:
                 if calm["start"] < search["start"] and search["end"] < calm["until"]:
-                    yield "upgrade.answered", not is_missed(search, calm["stops"]), search
+                    if not is_missed(search, calm["stops"]):
+                        yield "upgrade.answered", True, search
+                    elif was_starved(search, calm["crowded"]):
+                        yield "upgrade.answered_late", search["n"] in calm["answered_again"], search
+                    else:
+                        yield "upgrade.answered", False, search
 
     def ends_cursor(self, previous: Json, record: Json) -> bool:
         """Whether the rules may have changed between a list's pages."""
@@ -82,6 +92,12 @@ class Events:
         return ("split.receipt", "split.since") if self.has_erasures else tuple(ACROSS_A_SPLIT.values())
 
 
+def may_differ(search: Json) -> bool:
+    """Whether its answer says that commits from before an upgrade were searched by the new rules."""
+    warnings = search["answer"].get("warnings", ()) if search["status"] == 200 else ()
+    return any(warning["code"] == "may_differ" for warning in warnings)
+
+
 def is_missed(search: Json, stops: list[Json]) -> bool:
     """A load balancer sends nothing to a gateway that is stopped. Staleness and expiry are judged apart."""
     if any(
@@ -91,3 +107,15 @@ def is_missed(search: Json, stops: list[Json]) -> bool:
         return False
     code = search["answer"].get("error", {}).get("code") if isinstance(search["answer"], dict) else "none"
     return search["status"] != 200 and code not in ("too_stale", "view_expired")
+
+
+def was_starved(search: Json, crowded: list[tuple[float, float]]) -> bool:
+    """Whether it was shed or ran out of time, with the machine short of cores for half of that time."""
+    start, end = search["start"], search["end"]
+    if search["status"] == 429:
+        # The queue that sheds a search is from before it.
+        start -= OUT_OF_TIME_SECONDS
+    elif search["status"] not in (503, LOST, UNSENT) or end - start < OUT_OF_TIME_SECONDS:
+        return False
+    overlap = sum(max(0, min(end, last) - max(start, first)) for first, last in crowded)
+    return bool(overlap >= (end - start) / 2)

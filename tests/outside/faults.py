@@ -15,6 +15,7 @@ from dataclasses import fields, replace
 from pathlib import Path
 
 from corpus import INDEXES
+from history import HISTORY
 from judge import judge
 from nodes import PORTS, STATUS_SECONDS, Cluster, Layout, Node
 from splits import SPLIT_FAULTS, split
@@ -293,7 +294,7 @@ def main() -> None:
     layout = Layout(**{field.name: getattr(options, field.name) for field in fields(Layout)})
     cluster = Ordeal(os.path.abspath(options.binary), options.folder, layout, options.seed)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    history, driver = options.folder / "history.jsonl.gz", None
+    history, driver = options.folder / HISTORY, None
     try:
         cluster.start()
         program = [sys.executable, Path(__file__).with_name("drive.py"), history, "--seconds=inf"]

@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 from corpus import Json
 
 FORMAT = 5
+HISTORY = "history.jsonl.gz"
 # The file beside a history in which faults.py notes lost zones and splits, by the same clock.
 EVENTS = "events.jsonl"
 # Statuses that stand for no answer: the request may have arrived, or it never left.

@@ -278,6 +278,8 @@ LIES: dict[str, Lie] = {
     "upgrade.ends": lambda _: [event.update(level=0) for event in HEADER["events"]],
     "upgrade.cursor": lambda _: [event.update(end=0) for event in HEADER["events"]],
     "upgrade.answered": refused("repeats", 503, "unavailable"),
+    "upgrade.answered_late": lambda _: [event.update(answered_again=[]) for event in HEADER["events"]],
+    "upgrade.warning": lambda _: [event.update(start=10**12) for event in HEADER["events"]],
     "upgrade.receipt": in_hits(list.pop, "cites"),
     "upgrade.since": in_last_page(list.pop),
     "erased.only_sealed": in_rows(2, 10**6),

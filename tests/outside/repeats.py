@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import walled
 from corpus import Json, number, version_of
+from events import may_differ
 from model import Verdict
 from seals import Seals
 
@@ -12,9 +13,15 @@ def maybe_sealed(hit: Json, seals: Seals) -> bool:
     return seals.may_cover(number(hit["id"]), hit)
 
 
+def comparable(*records: Json) -> list[list[Json]]:
+    """Each answer's hits. The next level scores this corpus alike, but may choose other snippets."""
+    dropped = {"snippet": None} if len(set(map(may_differ, records))) > 1 else {}
+    return [[hit | dropped for hit in record["answer"]["hits"]] for record in records]
+
+
 def repeat(first: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
     """Hits are all the candidates, so if none of them was sealed meanwhile, no bit may differ."""
-    before, now = first["answer"]["hits"], record["answer"]["hits"]
+    before, now = comparable(first, record)
     if not any(maybe_sealed(hit, seals) for hit in before + now):
         kind = "identical_approximate" if record["request"].get("exact") is False else "identical"
         yield f"repeatable.{kind}", before == now, first["n"]
@@ -28,7 +35,8 @@ def repeat(first: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
 
 def paging(whole: Json, pages: list[Json], at_first: Seals, at_last: Seals) -> Iterator[Verdict]:
     """The pages together are the whole ranking, less what has been sealed since the first page."""
-    ranking, hits = whole["answer"]["hits"], [hit for page in pages for hit in page["answer"]["hits"]]
+    ranking, *parts = comparable(whole, *pages)
+    hits = [hit for part in parts for hit in part]
     if not any(maybe_sealed(hit, at_first) for hit in ranking + hits):
         expected = [hit for hit in ranking if hit in hits or not maybe_sealed(hit, at_last)]
         if "sort" in whole["request"] and (whole["answer"]["cursor"] or pages[-1]["answer"]["cursor"]):

@@ -1,6 +1,7 @@
 """An upgrade by the runbook: half way, back, all the way, and then `finish` while a leader is killed."""
 
 import json
+import math
 import signal
 import subprocess
 import time
@@ -8,7 +9,9 @@ import urllib.error
 import urllib.request
 from contextlib import ExitStack
 
+import crowding
 from corpus import Json
+from misses import Misses
 from nodes import RECOVERY_SECONDS, Cluster, Node
 
 UPGRADE_FAULTS = ("upgrade", "upgrade_calm")
@@ -40,24 +43,24 @@ def follow(cluster: Cluster, followers: ExitStack, binary: str, *words: str) -> 
 def follow_runbook(cluster: Cluster, fault: str, new: str, followers: ExitStack) -> None:
     old = cluster.binary
     level = cluster.wait_for("answer", lambda _: True)["level"]
-    start = time.monotonic()
+    start, crowded, misses = time.monotonic(), crowding.watch(), Misses(cluster)
     time.sleep(LEAD_SECONDS)
     order = [node for role in ("log", "shard", "gateway") for node in cluster.having(role)]
     half = cluster.rng.sample(order, len(order) // 2)
-    roll(cluster, half, new)
+    roll(cluster, misses, half, new)
     versions = {entry["version"] for entry in cluster.wait_for("answer", has_versions)["nodes"]}
     cluster.binary = new
     is_refused = cluster.command("admin", "upgrade", "finish").returncode != 0
     follow(cluster, followers, old, "create", "--follow")
-    roll(cluster, half, old)
-    roll(cluster, order, new)
+    roll(cluster, misses, half, old)
+    roll(cluster, misses, order, new, stays_down=True)
     # The backup's follower is still old.
     is_refused &= cluster.command("admin", "upgrade", "finish").returncode != 0
     follower = follow(cluster, followers, new, "follow")
     facts = {
         "versions": len(versions),
         "is_refused": is_refused,
-        "levels": [level, cluster.status()["level"]],
+        "levels": [level, cluster.wait_for("answer", lambda _: True)["level"]],
     }
 
     cluster.note(fault, "finish")
@@ -69,7 +72,10 @@ def follow_runbook(cluster: Cluster, fault: str, new: str, followers: ExitStack)
             raise SystemExit("`upgrade finish` failed")
     cluster.recover()
     cluster.record("upgrade", raised, level=cluster.wait_for("answer", has_versions)["level"], **facts)
-    cluster.record("calm", start, until=calm_until or time.monotonic(), stops=cluster.stops)
+    calm_until = calm_until or time.monotonic()
+    misses.make_up(cluster.urls, answered_since=calm_until)
+    excuses = {"crowded": list(crowded), "answered_again": misses.answered_again}
+    cluster.record("calm", start, until=calm_until, stops=cluster.stops, **excuses)
     if fault == "upgrade":
         for role in ("log", "shard"):
             return_from_before(cluster, cluster.rng.choice(cluster.having(role)), old)
@@ -81,19 +87,23 @@ def has_versions(status: Json) -> bool:
     return all(entry["version"] for entry in status["nodes"])
 
 
-def roll(cluster: Cluster, nodes: list[Node], binary: str) -> None:
+def roll(cluster: Cluster, misses: Misses, nodes: list[Node], binary: str, stays_down: bool = False) -> None:
+    """With `stays_down`, each node is started only once the other gateways have answered without it."""
     for node in nodes:
         cluster.note("restart", f"{node.folder.name} with {binary}")
-        stopped = time.monotonic()
+        stop = {"url": node.url, "start": time.monotonic(), "end": math.inf}
+        cluster.stops += [stop] if node.url else []
         assert node.process
         node.signal(signal.SIGTERM)
         if node.process.wait(EXIT_SECONDS):
             raise SystemExit(f"{node.folder.name} did not stop cleanly")
+        if stays_down:
+            misses.make_up([url for url in cluster.urls if url != node.url], answered_since=time.monotonic())
         node.binary = binary
         node.start()
         until_safe_to_stop(node)
-        if node.url:
-            cluster.stops.append({"url": node.url, "start": stopped, "end": time.monotonic()})
+        stop["end"] = time.monotonic()
+        misses.make_up(cluster.urls)
 
 
 def until_safe_to_stop(node: Node) -> None:
