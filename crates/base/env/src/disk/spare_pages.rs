@@ -204,18 +204,24 @@ mod tests {
         };
         drop(retire(false));
         assert_eq!(spares.bytes(), 0);
-        if cached_hole(folder.path(), PAGE_BYTES).is_err() {
-            return eprintln!("skipped: this file system has no nameless files");
+        let is_tmpfs = rustix::fs::statfs(folder.path()).unwrap().f_type == libc::TMPFS_MAGIC;
+        if is_tmpfs || cached_hole(folder.path(), PAGE_BYTES).is_err() {
+            return eprintln!("skipped: this file system caches no nameless files");
         }
 
-        let reader = retire(true);
-        assert_eq!(spares.pages.lock()[0].hole.0.metadata().unwrap().blocks(), 0);
-        assert_eq!(spares.bytes(), 2 * PAGE_BYTES);
-        let is_cached = spares.pages.lock()[1].is_cached();
-        spares.make_room(PAGE_BYTES as usize);
-        assert_eq!(spares.bytes(), u64::from(is_cached) * PAGE_BYTES);
-        spares.make_room(PAGE_BYTES as usize);
-        assert!(spares.pages.lock().is_empty());
-        assert!(reader[..] == contents);
+        let left_after_one_write = || {
+            let reader = retire(true);
+            assert_eq!(spares.pages.lock()[0].hole.0.metadata().unwrap().blocks(), 0);
+            assert_eq!(spares.bytes(), 2 * PAGE_BYTES);
+            spares.make_room(PAGE_BYTES as usize);
+            let left = spares.bytes();
+            spares.make_room(PAGE_BYTES as usize);
+            assert!(spares.pages.lock().is_empty());
+            assert!(reader[..] == contents);
+            left
+        };
+        // The kernel may evict a hole at any moment, which leaves nothing. It will not do so three times running.
+        let left = std::iter::repeat_with(left_after_one_write).take(3).find(|&left| left > 0);
+        assert_eq!(left, Some(PAGE_BYTES));
     }
 }

@@ -96,10 +96,15 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
     const MINUTE: Duration = Duration::from_secs(60);
 
-    /// Sends batches one after another for a minute, with a pause after each. Returns the time that those which went were
+    /// Sends batches one after another for `span`, with a pause after each. Returns the time that those which went were
     /// worth, and the longest wait for one.
-    async fn write(trickle: &Trickle, price: Duration, pause: Duration) -> (Duration, Duration) {
-        let (end, mut sent, mut longest) = (Instant::now() + MINUTE, Duration::ZERO, Duration::ZERO);
+    async fn write(
+        trickle: &Trickle,
+        span: Duration,
+        price: Duration,
+        pause: Duration,
+    ) -> (Duration, Duration) {
+        let (end, mut sent, mut longest) = (Instant::now() + span, Duration::ZERO, Duration::ZERO);
         while Instant::now() < end {
             let began = Instant::now();
             while !trickle.pass(price, PATIENCE, || Instant::now() < end).await {}
@@ -109,22 +114,43 @@ mod tests {
         (sent, longest)
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_load_goes_on_at_a_falling_rate_and_steady_writers_pass_it() {
+    /// Loaders write beside a steady writer that wants a fifth of the full rate, and must never wait. Returns the time that
+    /// all their batches were worth, and the loaders' longest wait.
+    async fn load(loaders: usize, span: Duration) -> (Duration, Duration) {
         let trickle = Trickle::default();
-        let load = join_all((0..24).map(|_| write(&trickle, 100 * MS, MS)));
-        let (load, steady) = tokio::join!(load, write(&trickle, 10 * MS, 100 * MS));
-        let sent = load.iter().chain([&steady]).map(|it| it.0).sum::<Duration>();
-        // Ten seconds at the full rate and 10 ln 6 at the falling one, with the batches that go at the end.
-        assert!((28..33).contains(&sent.as_secs()), "{sent:?}");
+        let load = join_all((0..loaders).map(|_| write(&trickle, span, 100 * MS, MS)));
+        let (load, steady) = tokio::join!(load, write(&trickle, span, 20 * MS, 100 * MS));
         assert!(steady.1.is_zero(), "{steady:?}");
+        (load.iter().chain([&steady]).map(|it| it.0).sum(), load.iter().map(|it| it.1).max().unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_load_goes_on_at_the_full_rate_at_first_and_steady_writers_pass_it() {
+        let (sent, longest) = load(24, FULL_RATE_FOR).await;
+        // Each loader's last batch goes at the end.
+        assert!(sent.abs_diff(FULL_RATE_FOR + 2400 * MS) < 200 * MS, "{sent:?}");
+        assert!(longest < PATIENCE, "{longest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_load_then_goes_on_at_a_falling_rate_and_steady_writers_pass_it() {
+        // Ten seconds at the full rate and 10 ln 6 at the falling one, with the batches that go at the end.
+        let (sent, _) = load(24, MINUTE).await;
+        assert!((30..32).contains(&sent.as_secs()), "{sent:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_loader_is_refused_only_once_the_rate_leaves_it_no_turn_in_time() {
+        // After 30 s a batch costs 300 ms, and the steady writer takes three fifths of the time. So five have turns in 3.75 s.
+        let (_, longest) = load(5, 30_000 * MS).await;
+        assert!(longest < PATIENCE, "{longest:?}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_largest_batches_go_every_two_seconds_and_small_ones_cannot_outrun_the_rate() {
-        assert!(write(&Trickle::default(), MINUTE, Duration::ZERO).await.1 <= LONGEST_GAP);
+        assert!(write(&Trickle::default(), MINUTE, MINUTE, Duration::ZERO).await.1 <= LONGEST_GAP);
         let trickle = Trickle::default();
-        let small = join_all((0..100).map(|_| write(&trickle, 5 * MS, MS))).await;
+        let small = join_all((0..100).map(|_| write(&trickle, MINUTE, 5 * MS, MS))).await;
         // The rate's 28 s, their credit of four, and the last hundred.
         assert_eq!(small.iter().map(|it| it.0).sum::<Duration>().as_secs(), 32);
     }

@@ -1,9 +1,13 @@
 //! `POST /v1/check` and `tidemark check-brief`.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
+use tidemark_client::api::CheckRequest;
 
 use crate::{
     analyst::{Desk, assert_says},
+    crowding::READ_TIMEOUT,
     harness::*,
 };
 
@@ -135,13 +139,13 @@ async fn a_draft_is_checked_up_to_its_limits_and_refused_past_them() {
     let answer = check(&cluster, json!({"text": padded(1 << 20), "session": session, "receipt": true})).await;
     assert_eq!(each(&answer, "/id"), json!(names(1..=2000)));
     assert_eq!(each(&answer, "/quotation/status"), json!(vec!["found"; 2000]));
-    let opened =
-        cluster.post_when_able("/v1/receipts/open", json!({"receipt": answer["receipt"]})).await.unwrap();
+    let receipt = json!({"receipt": answer["receipt"]});
+    let opened = cluster.post_heavy("/v1/receipts/open", receipt, READ_TIMEOUT).await.unwrap();
     assert_eq!(opened["citations"], answer["citations"]);
     assert_eq!(check(&cluster, json!({"text": ""})).await["citations"], json!([]));
 
-    let refused =
-        async |body| cluster.post("/v1/check", with(json!({"timeout_ms": 60_000}), body)).await.unwrap_err();
+    let timeout = Duration::from_millis(CheckRequest::DEFAULT_TIMEOUT_MS);
+    let refused = async |body| cluster.post_heavy("/v1/check", body, timeout).await.unwrap_err();
     refused(json!({"text": draft(2001)})).await.assert(413, "too_large", "2000 case citations");
     refused(json!({"text": padded((1 << 20) + 1)})).await.assert(413, "too_large", "1048576");
     refused(json!({"text": "", "limit": 1})).await.assert(400, "invalid_request", "limit");

@@ -191,15 +191,6 @@ impl Gateway {
         self.send(Request::post(path, &body)).await
     }
 
-    /// For much work in a call that takes no `timeout_ms`. It asks again after a 503, which a busy machine may cause.
-    pub async fn post_when_able(&self, path: &str, body: Value) -> Result<Value, Refused> {
-        let attempt = async || {
-            Some(self.post(path, body.clone()).await)
-                .filter(|outcome| !matches!(outcome, Err(Refused { status: 503, .. })))
-        };
-        eventually("the call is answered", attempt).await
-    }
-
     pub async fn delete(&self, path: &str) -> Result<Value, Refused> {
         self.send(Request::new(Method::DELETE, path)).await
     }

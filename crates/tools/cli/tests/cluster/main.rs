@@ -12,6 +12,7 @@ mod briefs;
 mod check;
 mod closure;
 mod commands;
+mod crowding;
 mod cursors;
 mod deciding;
 mod earlier_readings;

@@ -12,6 +12,7 @@ use tidemark_core::Revision;
 
 use crate::{
     analyst::{Desk, assert_says},
+    crowding::{LOOK_UP_TIMEOUT, READ_TIMEOUT},
     harness::*,
 };
 
@@ -31,9 +32,17 @@ async fn set(gateway: &Gateway, rank: usize, fields: Value) -> Result<Value, Ref
     send(gateway, &stamp(gateway).await, json!([op(rank, json!({"set": fields}))])).await
 }
 
+async fn read_of(gateway: &Gateway, rank: usize) -> Value {
+    json!({"ids": [name(rank)], "session": format!("{}.0.0", stamp(gateway).await)})
+}
+
 async fn held(gateway: &Gateway, rank: usize) -> Value {
-    let read = json!({"ids": [name(rank)], "session": format!("{}.0.0", stamp(gateway).await)});
-    gateway.post_when_able("/v1/indexes/keyword/read", read).await.unwrap()["documents"][0].take()
+    gateway.read("keyword", read_of(gateway, rank).await).await["documents"][0].take()
+}
+
+async fn held_large(cluster: &Cluster, rank: usize) -> Value {
+    let read = read_of(cluster, rank).await;
+    cluster.post_heavy("/v1/indexes/keyword/read", read, READ_TIMEOUT).await.unwrap()["documents"][0].take()
 }
 
 #[tokio::test]
@@ -207,17 +216,17 @@ async fn the_command_patches_by_id_by_filter_and_from_a_file_and_splits_what_is_
     }
     let all = Value::from_iter((0..9).map(|rank| op(rank, json!({"unset": ["rank"]}))));
     let batch = json!({"ops": all, "stamp": stamp(&cluster).await});
-    cluster.post_when_able("/v1/indexes/keyword/write", batch).await.unwrap_err().assert(
-        413,
-        "too_large",
-        "in parts",
-    );
+    let refused = cluster.post_heavy("/v1/indexes/keyword/write", batch, LOOK_UP_TIMEOUT).await.unwrap_err();
+    refused.assert(413, "too_large", "in parts");
     assert_says(
         &desk.run(&cluster, "patch --where court=ca1 --set status=open").await.unwrap(),
         &["9 filings"],
     );
     desk.run(&cluster, "patch filing-2 --set fee=12 --set docket=007 --unset rank,court").await.unwrap();
-    assert_eq!(held(&cluster, 2).await["fields"], json!({"status": "open", "fee": 12, "docket": "007"}));
+    assert_eq!(
+        held_large(&cluster, 2).await["fields"],
+        json!({"status": "open", "fee": 12, "docket": "007"})
+    );
     assert_says(
         &desk.run(&cluster, "patch filing-2 nobody --set a=1").await.unwrap_err(),
         &["no filing \"nobody\""],
@@ -226,5 +235,5 @@ async fn the_command_patches_by_id_by_filter_and_from_a_file_and_splits_what_is_
     let line = |status| json!({"id": name(3), "revision": 1, "set": {"status": status}});
     desk.write("changes.jsonl", [line("stayed"), line("closed")]);
     desk.run(&cluster, "patch --from changes.jsonl").await.unwrap();
-    assert_eq!(held(&cluster, 3).await["fields"]["status"], "closed");
+    assert_eq!(held_large(&cluster, 3).await["fields"]["status"], "closed");
 }
