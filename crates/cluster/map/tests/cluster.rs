@@ -1,5 +1,8 @@
 //! Real keepers and clients on real Raft groups, over an in-process network under paused time.
 
+#[path = "../../../tools/sim/src/entropy.rs"]
+mod entropy;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};

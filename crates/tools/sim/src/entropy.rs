@@ -4,6 +4,9 @@
 //! and the standard library the order of a hash map, with keys from `getrandom`. The standard library links
 //! that symbol weakly so that a program can supply its own. With this one, and a fresh process for each seed,
 //! nothing differs between two runs.
+//!
+//! Each program that tests simulated clusters includes this file. tokio also counts the runtimes that a process has
+//! made, so a test repeats exactly only if it has a process to itself, as under nextest.
 
 use std::ffi::c_uint;
 

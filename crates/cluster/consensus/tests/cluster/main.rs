@@ -2,6 +2,8 @@
 
 mod barrier;
 mod clones;
+#[path = "../../../../tools/sim/src/entropy.rs"]
+mod entropy;
 mod farewells;
 mod harness;
 mod membership;

@@ -3,6 +3,8 @@
 //! `TIDEMARK_FUZZ_ROUNDS=100` tries a hundred times as many inputs. Each is a function of its number, which a
 //! failure prints.
 
+#[path = "../../src/entropy.rs"]
+mod entropy;
 mod files;
 mod guard;
 mod messages;

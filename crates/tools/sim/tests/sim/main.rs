@@ -11,6 +11,8 @@ mod crowds;
 mod cut_links;
 mod drains;
 mod dropped_clusters;
+#[path = "../../src/entropy.rs"]
+mod entropy;
 mod erased_filters;
 mod erasure;
 mod failover;

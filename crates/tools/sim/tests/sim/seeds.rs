@@ -70,6 +70,18 @@ fn a_seed_replays_exactly() {
     assert!(runs[0] != runs[2] && runs[0].contains("fault ") && runs[0].contains("\"hits\""));
 }
 
+/// That scenario prints how many searches each of its 21 keys got, which any change in the order of tasks shifts.
+#[test]
+fn a_scenario_replays_exactly() {
+    let scenario = "overload::an_analyst_and_deletes_get_through_a_flood_of_many_keys";
+    let runs = [(); 2].map(|()| {
+        let mut tests = Command::new(std::env::current_exe().unwrap());
+        String::from_utf8(tests.args(["--exact", scenario, "--nocapture"]).output().unwrap().stderr).unwrap()
+    });
+    assert_eq!(runs[0].matches("answered").count(), 21, "{}", runs[0]);
+    assert_eq!(runs[0], runs[1]);
+}
+
 #[test]
 fn printing_the_log_does_not_change_a_run() {
     let outcome: tidemark_sim::Outcome = serde_json::from_str(&simulator(&["outcome", "102"])).unwrap();
