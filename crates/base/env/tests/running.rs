@@ -178,3 +178,38 @@ async fn a_cut_holds_bytes_back_and_a_kill_ends_tasks_and_connections() {
     assert!(client.read_u8().await.is_err());
     assert!(bed.env("b:1").network().connect("a:1").await.is_err());
 }
+
+/// An open bug, and the likely reason why an erasure can take very long on an overloaded machine: its steps run on this lane,
+/// whose low priority is meant for searches but yields to any program. Both threads lose alike to whatever else runs.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "the rewriting was starved")]
+async fn rewriting_with_no_search_in_sight_has_half_as_much_of_a_core_as_another_program() {
+    use std::sync::{
+        Barrier,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    };
+
+    use rustix::{
+        thread::{CpuSet, sched_getcpu, sched_setaffinity},
+        time::{ClockId, clock_gettime},
+    };
+
+    let mut core = CpuSet::new();
+    core.set(sched_getcpu());
+    let race = Arc::new((Barrier::new(2), AtomicBool::new(false)));
+    // Works on that core until either has had 300 ms of it, and returns its own time.
+    let work = move || {
+        let (start, is_over) = &*race;
+        sched_setaffinity(None, &core).unwrap();
+        start.wait();
+        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        while !is_over.load(Relaxed) && used() < Duration::from_millis(300) {}
+        is_over.store(true, Relaxed);
+        used()
+    };
+    let rival = std::thread::spawn(work.clone());
+    let rewriting = one_core().run(Lane::Compact(Index::Keyword), work).await;
+    let rival = rival.join().unwrap();
+    assert!(2 * rewriting > rival, "the rewriting was starved: {rewriting:?} against {rival:?}");
+}

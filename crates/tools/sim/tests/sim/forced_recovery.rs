@@ -2,6 +2,7 @@
 
 mod cursors;
 mod missing;
+mod old_disk;
 
 use std::{ops::Range, sync::Arc};
 

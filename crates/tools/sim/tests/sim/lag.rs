@@ -4,7 +4,7 @@ use tidemark_api::{ErrorCode, HoldRequest, SearchRequest};
 use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_sim::{Client, Shape, block_on, filings};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -104,5 +104,28 @@ fn replicas_that_lag_in_different_indexes_show_the_lag_that_searches_have() {
         let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
         assert!(status.indexes[behind].lag_ms > 19_000, "{:?}", status.indexes[behind]);
         assert_eq!(put(&client, behind).await, Err(Some(ErrorCode::IndexLagging)));
+    });
+}
+
+/// An open bug: at the bound on lag, puts are refused outright until the shard has ended its step.
+#[test]
+#[should_panic(expected = "the load stood")]
+fn a_load_goes_on_at_the_pace_of_a_slow_shard() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { partitions: 1, ..small() }).await;
+        cluster.bed.speed(&replicas(&cluster, 0).await[0]).set_cpu_time(seconds(8));
+        let (mut saved, mut numbers) = (vec![Instant::now()], 1000..);
+        while saved[saved.len() - 1] - saved[0] < seconds(40) {
+            let ops = Vec::from_iter(numbers.by_ref().take(5).map(|it| filings::put(Index::Dense, it, 1)));
+            while let Err(refusal) = client.write(Index::Dense, ops.clone().into()).await {
+                assert_eq!(refusal.code(), Some(ErrorCode::IndexLagging), "{refusal}");
+                assert!(saved[0].elapsed() < seconds(120), "the load never went on");
+                sleep(seconds(1) / 5).await;
+            }
+            saved.push(Instant::now());
+            sleep(seconds(1) / 5).await;
+        }
+        let longest = saved.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+        assert!(longest < seconds(4), "the load stood for {longest:?}");
     });
 }

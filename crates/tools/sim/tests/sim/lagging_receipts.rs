@@ -1,4 +1,4 @@
-//! While an index lags, a receipt waits or is refused. It never withholds a hit that an admin has released.
+//! A receipt must not withhold a hit that an admin has released. While an index lags, it waits or is refused.
 
 use serde_json::{from_value, json};
 use tidemark_api::{ErrorCode, ReceiptRequest};
@@ -6,9 +6,11 @@ use tidemark_check::{Failure, Gateway};
 use tidemark_core::Index;
 use tidemark_gateway::Caller;
 use tidemark_sim::{Client, Shape};
+use tidemark_wire::map::Role;
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    beyond_the_copies::force_recovery,
     support::*,
     withheld_rows::{NUMBER, make_rule, put_text, put_vectors, settle_all},
 };
@@ -80,4 +82,27 @@ async fn a_receipt_with_a_hit_that_nobody_has_released_does_not_wait() {
     cluster.kill(quick);
     sleep(seconds(2)).await;
     assert!(!is_shown(&client, &receipt).await.unwrap());
+}
+
+/// An open bug: see journal/lifted-rules-and-spellings.md. The cited put is neither the first of its text nor the last.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the released hit is withheld again")]
+async fn a_released_hit_whose_text_was_sent_again_is_shown_after_a_recovery() {
+    let (cluster, client) = loaded(Shape { voters: 3, ..shape() }).await;
+    put_text(&client, NUMBER, 1, "sealed").await;
+    put_vectors(&client, 1, 1).await;
+    put_text(&client, NUMBER, 1, "sealed").await;
+    let receipt = cite(&client, "sealed").await;
+    put_text(&client, NUMBER, 1, "sealed").await;
+    make_rule(&client).await;
+    settle_all(&client, "public", true).await;
+    assert!(is_shown(&client, &receipt).await.unwrap());
+
+    sleep(seconds(5)).await;
+    let logs = cluster.with_role(Role::Log);
+    logs[1..].iter().for_each(|log| cluster.retire(log));
+    force_recovery(&cluster, &logs[..1]).await;
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    assert!(is_shown(&client, &cite(&client, "sealed").await).await.unwrap());
+    assert!(is_shown(&client, &receipt).await.unwrap(), "the released hit is withheld again");
 }

@@ -11,6 +11,7 @@ use std::{
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_api::SearchRequest;
+use tidemark_core::Index;
 use tidemark_env::Kind;
 use tidemark_gateway::{
     Caller,
@@ -20,7 +21,7 @@ use tidemark_sim::{Client, Cluster, Shape, block_on, filings};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
-use crate::support::{delete, loaded, seconds};
+use crate::support::{delete, loaded, seconds, write};
 
 const COST: Duration = Duration::from_millis(3);
 const CAPACITY: f64 = 1000.0;
@@ -129,6 +130,8 @@ fn overloads_of_dear_searches() -> [Outcome; 3] {
 fn under_an_overload_of_dear_searches_most_of_the_capacity_is_answered() {
     for dear in overloads_of_dear_searches() {
         assert!(20.0 * part(&dear, 30) > 0.8, "{dear:?}");
+        // So that the open bug below gets no worse.
+        assert!(dear.timed_out * 8 < dear.answered, "{dear:?}");
     }
 }
 
@@ -230,4 +233,34 @@ fn searches_go_around_a_shard_that_has_lost_most_of_its_core() {
             assert!(usual.missed == 0 && usual.late * 200 < usual.answered, "{usual:?}");
         });
     }
+}
+
+/// An open bug: a gateway's bound on open requests is common to all keys.
+#[test]
+#[should_panic(expected = "the flood took the analyst's place")]
+fn searches_that_wait_in_a_gateway_cost_another_key_none() {
+    block_on(async {
+        let (cluster, gateways) = cluster(1).await;
+        let gateway = &gateways[0];
+        for shard in cluster.with_role(Role::Shard) {
+            cluster.delay_applying(&shard, Index::Dense, seconds(5));
+        }
+        cluster.until_healthy(seconds(60)).await.unwrap();
+        let search = |caller: Caller, session| {
+            let query = SearchRequest { session, ..filings::query(1) };
+            gateway.call(|gateway| async move { gateway.search(&caller, query).await })
+        };
+        let (analyst, flood) = (caller("analyst", 1), caller("flood", 1));
+        search(analyst.clone(), None).await.unwrap();
+
+        // These wait for a put that no shard has applied, and so take none of the shards' time.
+        let session = write(gateway, Index::Dense, filings::put(Index::Dense, 0, 2)).await.unwrap();
+        let waiting = join_all((0..10_000).map(|_| search(flood.clone(), Some(session))));
+        let meanwhile = async {
+            sleep(seconds(1)).await;
+            search(analyst, None).await
+        };
+        let (_, answer) = tokio::join!(waiting, meanwhile);
+        assert!(answer.is_ok(), "the flood took the analyst's place: {answer:?}");
+    });
 }

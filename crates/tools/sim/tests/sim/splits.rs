@@ -592,33 +592,53 @@ fn a_child_that_loses_its_disks_after_a_recovery_is_filled_from_a_parent_that_wa
     });
 }
 
+/// A shard sees a split cancelled, and is down while a recovery is forced and a like split begins. Returns whether that
+/// split is still under way once the shard is back.
+async fn outlives_a_sleeper(has_second_recovery: bool) -> bool {
+    let story = Story::begin(one_partition()).await;
+    let cluster = &story.cluster;
+    let (logs, parents) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+    cluster.add_shards_for(3, true).await.unwrap();
+    sleep(seconds(3)).await;
+    let spares =
+        Vec::from_iter(cluster.with_role(Role::Shard).into_iter().filter(|it| !parents.contains(it)));
+    let begin_without_parents = async || {
+        parents.iter().for_each(|parent| cluster.kill(parent));
+        cluster.begin_split(2).await.unwrap();
+        sleep(seconds(3)).await;
+    };
+    let is_splitting = async || cluster.map().await.unwrap().splits.other.is_some();
+    begin_without_parents().await;
+    cluster.cancel_split(1).await.unwrap();
+    parents.iter().for_each(|parent| cluster.boot(parent));
+    sleep(seconds(10)).await;
+    cluster.kill(&spares[0]);
+    logs[1..].iter().for_each(|log| cluster.retire(log));
+    story.force_recovery(&logs[0]).await;
+    sleep(seconds(10)).await;
+
+    begin_without_parents().await;
+    if has_second_recovery {
+        let voters = [(); 2].map(|()| cluster.add(Role::Log, false));
+        sleep(seconds(60)).await;
+        voters.iter().for_each(|log| cluster.retire(log));
+        story.force(&logs[0]).await;
+        sleep(seconds(10)).await;
+    }
+    assert!(is_splitting().await);
+    cluster.boot(&spares[0]);
+    sleep(seconds(10)).await;
+    is_splitting().await
+}
+
 #[test]
 fn a_shard_that_slept_through_a_recovery_cancels_no_new_split() {
-    block_on(async {
-        let story = Story::begin(one_partition()).await;
-        let cluster = &story.cluster;
-        let (logs, parents) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
-        cluster.add_shards_for(3, true).await.unwrap();
-        sleep(seconds(3)).await;
-        let spares =
-            Vec::from_iter(cluster.with_role(Role::Shard).into_iter().filter(|it| !parents.contains(it)));
-        let begin_without_parents = async || {
-            parents.iter().for_each(|parent| cluster.kill(parent));
-            cluster.begin_split(2).await.unwrap();
-            sleep(seconds(3)).await;
-        };
-        begin_without_parents().await;
-        cluster.cancel_split(1).await.unwrap();
-        parents.iter().for_each(|parent| cluster.boot(parent));
-        sleep(seconds(10)).await;
-        cluster.kill(&spares[0]);
-        logs[1..].iter().for_each(|log| cluster.retire(log));
-        story.force_recovery(&logs[0]).await;
-        sleep(seconds(10)).await;
+    assert!(block_on(outlives_a_sleeper(false)), "the new split was cancelled");
+}
 
-        begin_without_parents().await;
-        cluster.boot(&spares[0]);
-        sleep(seconds(10)).await;
-        assert!(cluster.map().await.unwrap().splits.other.is_some(), "the new split was cancelled");
-    });
+/// An open bug: see journal/bugs/recovery-resumes-cancelled-split.md.
+#[test]
+#[should_panic(expected = "the new split was cancelled")]
+fn a_shard_that_slept_through_two_recoveries_cancels_no_split_from_between_them() {
+    assert!(block_on(outlives_a_sleeper(true)), "the new split was cancelled");
 }

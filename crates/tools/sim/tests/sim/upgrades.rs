@@ -320,3 +320,60 @@ async fn a_folder_from_another_cluster_does_not_bring_its_level() {
     roll(&other, &[gateway], NEW).await;
     assert_eq!(other.map().await.unwrap().level.spoken, Level::NEWEST);
 }
+
+/// An open bug: once searches have switched to the first replica with the new words, both others rebuild at once.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one zone's loss stopped the searches")]
+async fn three_replicas_outlive_a_zone_while_they_rebuild() {
+    let (cluster, _) = loaded(Shape { partitions: 1, ..in_three_zones() }).await;
+    roll(&cluster, &cluster.all(), NEW).await;
+    let shards = cluster.with_role(Role::Shard);
+    // So few filings would be rebuilt at once.
+    shards.iter().for_each(|shard| cluster.bed.speed(shard).set_disk_time(seconds(1)));
+    cluster.finish_upgrade().await.unwrap();
+    let (serving, rebuilding) = loop {
+        let (serving, rebuilding): (Vec<_>, Vec<_>) = shards.iter().partition(|it| cluster.is_ready(it));
+        if serving.len() == 1 || cluster.check_upgrade_has_ended().await.is_ok() {
+            break (serving, rebuilding);
+        }
+        sleep(Duration::from_millis(10)).await;
+    };
+    // On a real shard it takes minutes.
+    rebuilding.iter().for_each(|shard| cluster.bed.speed(shard).pause());
+    let zone = cluster.map().await.unwrap().member(serving[0]).unwrap().zone.clone().unwrap();
+    cluster.destroy_zone(&zone);
+    let search = within(seconds(10), async || cluster.clients()[0].search(filings::query(1)).await).await;
+    assert!(search.is_ok(), "one zone's loss stopped the searches: {search:?}");
+}
+
+/// An open bug: it waits for 9/8 of its largest keyword file, whatever the rebuilt one needs.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waited for room that it did not need")]
+async fn a_shard_with_room_for_its_rebuilt_files_does_not_wait() {
+    let (cluster, client) = loaded(Shape { voters: 1, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let puts = Vec::from_iter((1000..3000).map(|number| filings::put(Index::Keyword, number, 1)));
+    client.write(Index::Keyword, puts.into()).await.unwrap();
+    for node in cluster.all() {
+        cluster.replace_program(&node, NEW).await;
+    }
+    sleep(seconds(90)).await;
+    let largest_file = |shard: &Address| {
+        let files = cluster.bed.disk(shard).snapshot().into_iter();
+        files
+            .filter(|(path, _)| path.starts_with("store/keyword/"))
+            .map(|it| it.1.len() as u64)
+            .max()
+            .unwrap()
+    };
+    let tight = &replicas(&cluster, 0).await[0];
+    let (disk, free_bytes) = (cluster.bed.disk(tight), largest_file(tight) * 11 / 10);
+    disk.set_capacity(disk.used_bytes() + free_bytes);
+    cluster.finish_upgrade().await.unwrap();
+    sleep(seconds(30)).await;
+    let status = client.call(async |gateway| gateway.status().await).await.unwrap();
+
+    disk.set_capacity(1 << 30);
+    within(seconds(60), async || cluster.check_upgrade_has_ended().await).await.unwrap();
+    assert!(largest_file(tight) < free_bytes, "the rebuilt file is too large");
+    assert!(!status.resplit_lacks_room, "it waited for room that it did not need");
+}
