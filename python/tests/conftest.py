@@ -1,16 +1,23 @@
+import json
 import os
 import random
+import runpy
 import shutil
 import socket
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from console import browsing, running_browser
+from console import PATIENCE_SECONDS, browsing, running_browser
+
+from tidemark import ApiError
+from tidemark._calls import Calls
 
 PROGRAM = os.environ.get("TIDEMARK_PROGRAM", Path(__file__).parents[2] / "target/debug/tidemark")
 MODEL = str((Path(__file__).parents[2] / "crates/tools/encoder/tests/models/sentence").resolve())
+Span = runpy.run_path(Path(__file__).parents[2] / "tests/outside/crowding.py")["Span"]
 
 
 def free_address():
@@ -46,6 +53,42 @@ def free_the_disk(request, tmp_path_factory):
         for folder in set(base.iterdir()) - before:
             if not folder.is_symlink():
                 shutil.rmtree(folder, ignore_errors=True)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def outlast_crowding():
+    """A search that runs out of time while the machine is short of cores is sent again, with more time.
+
+    On a quiet machine nothing is repeated. Nor is a search whose test chose a short limit.
+    """
+    send = Calls.send
+
+    def patient_send(calls, method, path, body=b"", **options):
+        query = json.loads(body) if path == "/v1/search" else None
+        if query is None or 0 < (query.get("timeout_ms") or 0) < 2000:
+            return (yield from send(calls, method, path, body, **options))
+        end = time.monotonic() + PATIENCE_SECONDS
+
+        def is_starved(span):
+            return span.start + 0.5 < time.monotonic() < end and span.was_crowded()
+
+        while True:
+            span = Span()
+            try:
+                answer = yield from send(calls, method, path, body, **options)
+                # A gateway waits 2 s at most for the warnings about a filter, whatever the search's limit.
+                codes = [warning["code"] for warning in answer.get("warnings", ())]
+                if "filter_unchecked" not in codes or not is_starved(span):
+                    return answer
+            except ApiError as error:
+                if "raise `timeout_ms`" not in error.message or not is_starved(span):
+                    raise
+            body = json.dumps(query | {"timeout_ms": 1000 * PATIENCE_SECONDS}).encode()
+            options["seconds"] = PATIENCE_SECONDS + 1
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Calls, "send", patient_send)
+        yield
 
 
 @pytest.fixture(scope="module")

@@ -1,4 +1,7 @@
-"""Notes when the machine was short of cores, which is when a deadline says little about the cluster."""
+"""Tells when the machine was short of cores, which is when a deadline says little about the cluster.
+
+The Python client's tests use this too. Only Linux tells, so elsewhere no machine counts as crowded.
+"""
 
 import threading
 import time
@@ -6,32 +9,39 @@ from contextlib import suppress
 from pathlib import Path
 
 LOOK_SECONDS = 0.5
-# Of the time, for either measure below. A machine with cores to spare has a few hundredths.
+# The share of the time in which threads waited for a core, or of the cores' work that their host put off.
 CROWDED = 0.15
 
 
-def counters() -> tuple[float, float, int, int]:
-    """The time, the seconds that threads have waited for cores, and the ticks stolen by a host and wanted."""
-    waited = 0.0
-    with suppress(OSError):
-        waited = int(Path("/proc/pressure/cpu").read_text().split()[4].removeprefix("total=")) / 1e6
-    user, nice, system, _, _, _, _, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return time.monotonic(), waited, stolen, user + nice + system + stolen
+class Span:
+    """The time from now on."""
+
+    def __init__(self) -> None:
+        self.start, self.waited_seconds, self.stolen_ticks, self.wanted_ticks = time.monotonic(), 0.0, 0, 0
+        with suppress(OSError):
+            some = Path("/proc/pressure/cpu").read_text().split()[4]
+            self.waited_seconds = int(some.removeprefix("total=")) / 1e6
+        with suppress(OSError):
+            user, nice, system, *_, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+            self.stolen_ticks, self.wanted_ticks = stolen, user + nice + system + stolen
+
+    def was_crowded(self) -> bool:
+        now = Span()
+        has_waited = now.waited_seconds - self.waited_seconds > CROWDED * (now.start - self.start)
+        stolen, wanted = now.stolen_ticks - self.stolen_ticks, now.wanted_ticks - self.wanted_ticks
+        return has_waited or stolen > CROWDED * wanted
 
 
 def watch() -> list[tuple[float, float]]:
-    """Returns a list that from now on gains each crowded span of time."""
+    """Returns a list that from now on gains the start and end of each crowded span."""
     spans: list[tuple[float, float]] = []
 
     def look() -> None:
-        before = counters()
         while True:
+            span = Span()
             time.sleep(LOOK_SECONDS)
-            now = counters()
-            seconds, waited, stolen, wanted = (new - old for new, old in zip(now, before, strict=True))
-            if waited > CROWDED * seconds or stolen > CROWDED * wanted:
-                spans.append((before[0], now[0]))
-            before = now
+            if span.was_crowded():
+                spans.append((span.start, time.monotonic()))
 
     threading.Thread(target=look, daemon=True).start()
     return spans

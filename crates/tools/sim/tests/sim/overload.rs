@@ -128,11 +128,12 @@ fn overloads_of_dear_searches() -> [Outcome; 3] {
 
 #[test]
 fn under_an_overload_of_dear_searches_most_of_the_capacity_is_answered() {
-    for dear in overloads_of_dear_searches() {
-        assert!(20.0 * part(&dear, 30) > 0.8, "{dear:?}");
-        // So that the open bug below gets no worse.
-        assert!(dear.timed_out * 8 < dear.answered, "{dear:?}");
-    }
+    let all = overloads_of_dear_searches();
+    assert!(all.iter().all(|dear| 20.0 * part(dear, 30) > 0.8), "{all:?}");
+    // So that the open bug below gets no worse. It spares the mildest overload, and the sum is 6-7% as the order of tasks varies.
+    let sum = |count: fn(&Outcome) -> usize| all.iter().map(count).sum::<usize>();
+    assert!(all[0].timed_out * 50 < all[0].answered, "{all:?}");
+    assert!(sum(|it| it.timed_out) * 100 < sum(|it| it.answered) * 8, "{all:?}");
 }
 
 /// An open bug: for every ten that are answered, about one runs out of time.
