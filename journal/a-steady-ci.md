@@ -48,6 +48,6 @@ Below 16 cores `scripts/test` takes its steps in turn, and with no workers pytes
 
 Each now has a test that is expected to fail, but for the latency of a partition that exceeds its memory. That depends on a real disk, and only `benchmarks/little-memory.sh` shows it.
 
-- **The forced voter's old disk** did not show in 24 chosen variants. Among 60 random ones, three stalled and two hung, all with the replaced voters back too. The hang comes when a recovery names survivors of two eras, and has not been traced further.
+- **The forced voter's old disk** did not show in 24 chosen variants. Of 60 random ones, about half reached a second recovery. Three stalled and two hung, all with the replaced voters back too. The hang comes when a recovery names survivors of two eras, and has not been traced further.
 - **The erasure** was not reproduced. Its test shows the likely cause: its lane gets less than half of what another program's thread does.
 - **The bulk load** stands for 8 s beside a shard whose jobs take up to 8 s. That shows the outright refusal at the bound on lag, which is only our guess at the 9 s that were seen.
