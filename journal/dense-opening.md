@@ -121,6 +121,15 @@ One long run of 0.5.0 shared 123 of 130 hits with an exact float pipeline, which
 Misses mostly come one to a page, but one page lost eight. Such a page among 13 gives 0.94 by itself, so that figure needs no fault, and a verdict needs far more pages.
 That page's query had two words. The three misses that the report prints were keyword candidates, and each led the last hit's exact token score by 0.000011. So rounding swapped two groups of tied documents.
 
+Later, three runs of ten million with about seven pages each had 0.941, 0.934 and 0.983, and 0.5.0 had 1 three times. So both ran side by side on 1.1 million real documents, after their audits, with one checker:
+
+| Program | Overlap | Recall@100, unfiltered | Pages with 0; 1; 2; 9 misses | Rounding | The dense stage | No exact candidate | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 7,403 of 7,498: 0.987 | 0.987 | 709; 80; 3; 1 | 44 | 26 | 21 | 4 |
+| 0.6.0 | 6,463 of 6,546: 0.987 | 0.979 | 611; 75; 4; 0 | 36 | 19 | 28 | 0 |
+
+No regression shows at that size. But at these rates seven pages lose four hits only once or twice in a hundred runs, so two such runs are chance only if they checked the same searches. We did not find out whether they did.
+
 ## Thin recall at 384 dimensions
 
 With 200,000 stand-in documents in one partition, unfiltered recall@100 was 0.955 over 401 searches, and 0.951 with 5,000 near-duplicates. The last was the same before and after these changes. Real text had 0.983.

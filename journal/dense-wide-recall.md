@@ -64,3 +64,8 @@ The store's `partition` benchmark with `--cluster`, 200,000 stand-in documents a
 
 While a share `s` of the rows wait to settle, an audit raises the tolerance only to `(1 - s)^4` times what fits, and it is repeated as soon as they have settled. The one measurement above calls for a power of 2; the rest is margin.
 Forbidding any rise was simpler, but a drift may leave its strays for good, and a first codebook would then scan every cell for good. Filing the strays for the trial would be exact, at the cost of a second trial.
+
+## On real processes
+
+The first cluster's corpus, under 300 writes/s, had 0.976 unfiltered, 0.999 filtered and 0.987 for fresh queries, over about 145 searches each. We did not record its tolerance.
+With 1.1 million real documents of 64 dimensions under writes, the first audit of the largest codebook chose 0.084 and 0.088, and 0.090 in one run before the change. Waiting strays probably took that off, and so small a saving brings no later rise.
