@@ -237,6 +237,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Checking the promises from outside](checking-from-outside.md)
 - [One outside check, and what it found](outside-check.md)
 - [The time that the tests take](test-time.md)
+- [A CI that fails only for faults](a-steady-ci.md)
 
 ## What was checked
 
