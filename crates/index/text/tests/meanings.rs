@@ -303,7 +303,6 @@ fn only_a_reporters_first_page_is_a_citation_of_a_case() {
 }
 
 #[test]
-#[should_panic(expected = "a subsection is taken for a case")]
 fn a_subsection_is_no_reference_to_a_case() {
     assert!(references("firearm under § 924(c)(1)").is_empty());
     let taken = ["924(c)(1)", "Rule 12(b)(6)", "Section 811 (d) (1)"].map(|text| references(text).len());

@@ -39,6 +39,7 @@ impl Reference {
         let is_state = name.iter().any(|word| ["nj", "mj"].contains(&&*word.text));
         volume.starts_with_digit()
             && page.starts_with_digit()
+            && !page.gap.contains(['(', '['])
             && !citation.contains(['§', ':'])
             && name.first().is_some_and(|word| word.gap.contains(' ') || !word.gap.contains('-'))
             && !name
