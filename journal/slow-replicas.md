@@ -74,5 +74,18 @@ With even costs it had 175 late searches against 20. So the 3 s stay.
 
 - A search without a session can still be up to 3 s staler than the best replica while one trails, and says so. `"wait": "searchable"` promises that such searches see the write, so it waits as long.
 - When two of three replicas can't keep up with the writes at 85%, they fall out after 3 s, and searches are shed.
-- **A starved shard's catching up slows it down.** Once it is out of the rotation no search queues there, so it builds further keyword steps on the `catch-up` lane, at a low priority. Steps are published in order.
-  Beside the busy loops, that lane ran for 0.017 of a core and waited for 0.96, while `apply-keyword` ran for 0.027 and waited for only 0.08. Building on the index's own lane might mend that, but would take cores from searches in a burst. Not tried.
+
+## A starved shard's catching up slowed it down
+
+Once a shard is out of the rotation no search queues there, so it built further keyword steps on the `catch-up` lane, at a low priority. Steps are published in order.
+Beside the busy loops, that lane ran for 0.017 of a core and waited for 0.96, while `apply-keyword` ran for 0.027 and waited for only 0.08.
+
+Now each build is timed. If one there took a second longer than the index's own lane would have needed for all the steps in hand, the lane rests for ten times as long, and five minutes at most.
+
+| Not chosen | Why |
+| --- | --- |
+| A higher priority | It would take cores from searches in a burst |
+| Building a late step again on the own lane | The first build can't be stopped, and would keep memory that nothing counts |
+
+The first slow build still holds the replica up, and so does each later trial. This was tested in the simulation only, where such a build takes up to 6 s and any other job up to 0.2 s.
+Of 40 searches, one a second, 29 were over 2 s stale before, and 4 after. A first form of the test, with one hiccup and quicker jobs, passed without the change too, since one large step then caught up.

@@ -27,6 +27,7 @@ struct State {
     is_overloaded: bool,
     held_back: Vec<Waker>,
     cpu_time: Duration,
+    catch_up_time: Duration,
     search_time: Duration,
     disk_time: Duration,
     core: Option<SimulatedCore>,
@@ -52,6 +53,11 @@ impl Speed {
     /// Each job that computes takes a random time, up to this.
     pub fn set_cpu_time(&self, longest: Duration) {
         self.state.lock().cpu_time = longest;
+    }
+
+    /// A job on [`Lane::CatchUp`] takes up to this much longer, as when other programs leave no core idle.
+    pub fn set_catch_up_time(&self, longest: Duration) {
+        self.state.lock().catch_up_time = longest;
     }
 
     /// Each search or look-up first waits for just this long.
@@ -101,10 +107,10 @@ impl Speed {
 
     pub(crate) fn longest_job(&self, lane: Lane) -> Duration {
         let state = self.state.lock();
-        if matches!(lane, Lane::Io(_) | Lane::Raft | Lane::Compact(_)) {
-            state.disk_time
-        } else {
-            state.cpu_time
+        match lane {
+            Lane::Io(_) | Lane::Raft | Lane::Compact(_) => state.disk_time,
+            Lane::CatchUp => state.cpu_time + state.catch_up_time,
+            _ => state.cpu_time,
         }
     }
 

@@ -4,7 +4,8 @@
 //!
 //! Steps are decided and published in order, and built side by side. One build at a time runs on the index's own
 //! lane, at its guaranteed share of the CPU. Others start only when the replica is well behind and searches are
-//! not queueing. They run at a low priority, so they take just the cores that nothing else wants.
+//! not queueing. They run at a low priority, so they take just the cores that nothing else wants. If there
+//! are none, they [stop for a while](super::catch_up).
 //!
 //! A build takes about ten times the size of its texts in memory. Their packed size, by which steps are fetched,
 //! says little about that, so steps are cut and admitted here by their unpacked size.
@@ -24,9 +25,10 @@ use tidemark_store::{Built, Decided, Store, StoreError, Tier};
 use tidemark_vector::filing_backlog;
 use tokio::{
     sync::{Mutex, Semaphore, mpsc},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
+use super::catch_up::{CatchUp, Timed};
 use crate::{
     replica::{Ended, Replica},
     shard::Shard,
@@ -143,8 +145,9 @@ impl Applier<'_> {
     async fn apply_keyword(&self, steps: BoxStream<'_, Step>) -> Result<(), StoreError> {
         let room = Semaphore::new(TEXT_BYTES_IN_HAND);
         let (turn, (finished, mut to_publish)) = (Mutex::new(()), mpsc::channel(1));
+        let catch_up = parking_lot::Mutex::default();
         let build = async {
-            let (room, turn) = (&room, &turn);
+            let (room, turn, catch_up) = (&room, &turn, &catch_up);
             let decide = move |(step, bytes): (Step, usize)| async move {
                 let place = room
                     .acquire_many(bytes.clamp(1, TEXT_BYTES_IN_HAND) as u32)
@@ -152,14 +155,13 @@ impl Applier<'_> {
                     .expect("it is never closed");
                 self.until_there_is_room().await;
                 let place = (place, batch_bytes(&step));
-                Ok((self.run(OWN_LANE, |store| store.decide_keyword(step)).await?, place))
+                Ok((self.run(OWN_LANE, |store| store.decide_keyword(step)).await?, bytes, place))
             };
             let decided = steps.flat_map(|step| stream::iter(cut(step))).then(decide).boxed();
-            let in_hand = 1 + self.shard.env.load(Lane::CatchUp).threads;
-            let build = move |(step, place)| async move {
-                Ok::<_, StoreError>((self.build(step, turn).await?, place))
+            let build = move |(step, bytes, place)| async move {
+                Ok::<_, StoreError>((self.build(step, bytes, turn, catch_up).await?, place))
             };
-            let mut built = decided.map_ok(build).try_buffered(in_hand).boxed();
+            let mut built = decided.map_ok(build).try_buffered(self.steps_in_hand()).boxed();
             while let Some(step) = built.try_next().await? {
                 let _ = finished.send(step).await;
             }
@@ -175,17 +177,36 @@ impl Applier<'_> {
         futures::future::try_join(build, publish).await.map(drop)
     }
 
+    fn steps_in_hand(&self) -> usize {
+        1 + self.shard.env.load(Lane::CatchUp).threads
+    }
+
     /// Whoever has the `turn` builds on the index's own lane.
-    async fn build(&self, step: Decided, turn: &Mutex<()>) -> Result<Built, StoreError> {
+    async fn build(
+        &self,
+        step: Decided,
+        text_bytes: usize,
+        turn: &Mutex<()>,
+        catch_up: &parking_lot::Mutex<CatchUp>,
+    ) -> Result<Built, StoreError> {
         let sealed = self.replica.store.sealed_stamp(self.index);
         let is_behind = sealed.elapsed_ms > step.first_stamp().elapsed_ms + BEHIND_MS;
+        let has_cores =
+            || !self.shard.env.load(Lane::Search).is_crowded && catch_up.lock().pays(Instant::now());
         let turn = match turn.try_lock() {
             Ok(turn) => Some(turn),
-            Err(_) if is_behind && !self.shard.env.load(Lane::Search).is_crowded => None,
+            Err(_) if is_behind && has_cores() => None,
             Err(_) => Some(turn.lock().await),
         };
         let lane = if turn.is_some() { OWN_LANE } else { Lane::CatchUp };
-        self.run(lane, |store| store.build_keyword(step)).await
+        let start = Instant::now();
+        let built = self.run(lane, |store| store.build_keyword(step)).await;
+        let timed = Timed { took: start.elapsed(), text_bytes };
+        match turn {
+            Some(_) => catch_up.lock().note_own(timed),
+            None => catch_up.lock().note_further(timed, self.steps_in_hand(), Instant::now()),
+        }
+        built
     }
 
     async fn run<T: Send + 'static>(&self, lane: Lane, job: impl FnOnce(&Store) -> T + Send + 'static) -> T {

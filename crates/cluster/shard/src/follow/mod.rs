@@ -6,6 +6,7 @@
 
 pub(crate) mod ancestry;
 mod apply;
+mod catch_up;
 pub(crate) mod rejoin;
 mod source;
 mod steps;

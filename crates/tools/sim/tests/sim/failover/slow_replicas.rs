@@ -154,3 +154,36 @@ fn a_run_counts_near_capacity_although_each_replica_applies_at_another_pace() {
         }
     });
 }
+
+#[test]
+fn a_replica_catches_up_although_jobs_of_a_low_priority_get_no_core() {
+    block_on(async {
+        let shape = Shape { voters: 1, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() };
+        let (cluster, client) = loaded(shape).await;
+        let speed = cluster.bed.speed(&cluster.with_role(Role::Shard)[0]);
+        speed.set_cpu_time(Duration::from_millis(200));
+        speed.set_catch_up_time(seconds(6));
+        let writes = async {
+            for revision in 2.. {
+                let put = filings::put(Index::Keyword, revision % 100, revision);
+                write(&client, Index::Keyword, put).await.unwrap();
+                sleep(WRITE_EVERY).await;
+            }
+        };
+        let staleness = async {
+            let mut staleness = Vec::new();
+            for _ in 0..40 {
+                sleep(seconds(1)).await;
+                staleness.push(client.search(filings::query(0)).await.unwrap().staleness_ms);
+            }
+            staleness
+        };
+        let staleness = tokio::select! {
+            () = writes => unreachable!("the writes go on"),
+            staleness = staleness => staleness,
+        };
+        let stale = staleness.iter().filter(|&&millis| millis > 2000).count();
+        // The first slow build does hold it up.
+        assert!((1..=12).contains(&stale), "staleness each second, in ms: {staleness:?}");
+    })
+}
