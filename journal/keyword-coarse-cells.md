@@ -70,7 +70,7 @@ The [prototype of runs and planes](keyword-tiers.patch) was to be built if it ga
 | The threshold | Knowing the final one from the start gives only 1.12 |
 | Conditions | Their profile is flat: narrowing 32%, scores 23%, positions 17%, opening lists 14%. Narrowing takes 970 µs against a roofline of 510. Citations' p99 is as it was |
 
-## Short searches on Zen 5: no gain found
+## Short searches on Zen 5: the constants gave nothing
 
 Three million real documents, one thread, the `keyword` benchmark with three seeds. 0.5.0 and this code took turns as two processes, both without link-time optimization, at a load average of about 100.
 
@@ -95,4 +95,57 @@ Each offers about 135 rows. A lone common word pays for finalists, probably beca
 
 [A patch](keyword-sweep-constants.patch) lets the sweep's constants take turns in one process. Of 22 settings, among them the distances of prefetches, the costs that choose the depth and the limits of each path for few lists, none moved either mix by over 3.2% in that run.
 Nine of the best together gave 0.96 for words, 0.97 for two to four and 0.99 for one. The same settings twice differed by up to 2%, and by 7% for citations, so nothing was kept.
-What is left to try is a test of a lone word's rows by their own lengths before they become finalists, and passing over a piece by its lists' tfs before their rows are unpacked.
+
+## Short searches again: one word is mended, and the others are not
+
+**The added work comes from the format.** In 0.5.0 a word had a sketch from one row in 256 on, and now from one in 48. Those in between are unpacked and scattered in every search, where they could be probed.
+On the stand-in, unpacking went from 2 to 9 µs, and scattering in all is about a quarter of a search. Coarse cells also tell no tf above 2, so a lone word had 12,000 finalists.
+
+Two changes were kept:
+
+1. **A lone list is searched by its stored tfs**, with no sweep. A block is unpacked, or a row is picked from a bitmap, only if a tf is enough.
+2. **Where no sketch is swept, the last sparse list is compared and not added.** It is the longest, and needs no second pass and no clearing.
+
+Three million documents, one thread's CPU time, three seeds, a load average of 120-160, and no link-time optimization. The stand-in keeps the best 12, as one partition of many does.
+Each change by itself, taking turns with the old code in one process, as new time over old:
+
+| Search | The first | The second | The old code again |
+| --- | --- | --- | --- |
+| One word | 0.39, 0.39, 0.41 | 0.98, 0.99, 0.98 | 0.98-1.00 |
+| Two to four words | 0.99, 1.00, 0.99 | 0.96, 0.98, 0.97 | 0.99-1.00 |
+| The workload's words | 1.01, 1.01, 1.00 | 1.00, 1.00, 1.00 | 1.00-1.01 |
+| Paragraphs | 1.01, 0.99, 0.98 | 0.98, 1.00, 0.99 | 0.98-1.04 |
+| The stand-in | 1.00, 1.00, 1.00 | 0.98, 0.99, 0.98 | 0.99-1.01 |
+
+With AVX2, one run of both gave 0.41 for one word, 0.98 for two to four and 1.01 for words. Then three programs ran at once, pinned to one core. Times are mean µs.
+
+| Search | 0.5.0 | Before | After | After, over 0.5.0 |
+| --- | --- | --- | --- | --- |
+| One word | 300, 251, 250 | 369, 297, 298 | 135, 119, 101 | 0.40-0.47, and 0.22-0.29 at p99 |
+| Two to four words | 195, 161, 189 | 246, 198, 246 | 245, 196, 233 | 1.22-1.26 |
+| The workload's words | 415, 401, 410 | 477, 461, 468 | 473, 455, 469 | 1.13-1.14 |
+| The stand-in | 158, 148, 138 | 200, 182, 171 | 196, 178, 168 | 1.20-1.24 |
+
+**So three of the four kinds still cost over a tenth more than in 0.5.0.** Unpinned, the same programs gave 0.96 to 1.45 for after over before on two to four words. On a crowded machine, only programs that share a core can be compared.
+
+[A patch](keyword-short-searches.patch) has what gained nothing, each behind a switch:
+
+| Attempt | New time over old |
+| --- | --- |
+| Asking for finalists' bitmaps earlier, at any of three places | 0.99-1.01 |
+| Clearing few sums by their postings, and not in the sweep's loop | 0.98-1.01 |
+| Ranking a row in its block by eight comparisons; a piece's slots by masks | 0.98-1.01 |
+| Passing over a list that has no posting in the piece | 1.00-1.01 |
+| No early asking for the first probes | 1.00-1.03 |
+| The first change under the workload's filters | 1.00 if one row in 16 must pass, 1.25 at one in 64, and 2.4 at one in 1,000 |
+
+**Wrong guess: that a piece could often be passed over by its blocks' tfs, before unpacking.** We counted first, and did not build it:
+
+| In one search | Sparse postings | Which that would spare | Which matter only in the rows of a rarer list |
+| --- | --- | --- | --- |
+| The stand-in | 26,000 | 2% | 42% |
+| Two to four words | 21,000 | 7% | 28% |
+| The workload's words | 45,000 | 0.4% | 8% |
+
+The last column is what a sketch would let a search probe. On the stand-in a list has only 29 postings in a piece, so much of the cost is for each list and piece.
+What is left to try is a format with sketches for rarer words again, which gives back some of the 60 bytes a document.

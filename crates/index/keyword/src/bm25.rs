@@ -34,6 +34,17 @@ pub(crate) fn score(weight: f32, tf: u32, damping: f32) -> f32 {
     weight * tf / (tf + damping)
 }
 
+/// With any smaller tf, the score before rounding is below `cut`. It is at least 1.
+#[inline(always)]
+pub(crate) fn least_tf(weight: f32, damping: f32, cut: f32) -> u32 {
+    // The factor is for the rounding of these steps.
+    if weight > cut {
+        ((cut * damping / (weight - cut) * 0.99999) as u32).saturating_add(1)
+    } else {
+        u32::MAX
+    }
+}
+
 /// The terms that score, each with its weight, heaviest first.
 pub(crate) fn weigh(query: &Query, statistics: &Statistics) -> Vec<(TermId, f32)> {
     let terms = query.terms().iter().enumerate().filter(|(_, term)| term.repeats > 0);

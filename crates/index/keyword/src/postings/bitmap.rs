@@ -1,6 +1,6 @@
 //! The rows of a common word: a bit for each row of the segment, and a running count every 128 bits.
 
-use std::ops::Range;
+use std::{hint::select_unpredictable, ops::Range};
 
 use zerocopy::{
     IntoBytes,
@@ -25,7 +25,7 @@ impl<'a> Bitmap<'a> {
         let (bits, ranks) = out[start..].split_at_mut(pairs * 16);
         let (words, mut last, mut word) = (bits.as_chunks_mut().0, 0, 0_u64);
         for &row in rows {
-            word = std::hint::select_unpredictable(row / 64 == last, word, 0) | 1 << (row % 64);
+            word = select_unpredictable(row / 64 == last, word, 0) | 1 << (row % 64);
             (words[row as usize / 64], last) = (word.to_le_bytes(), row / 64);
         }
         let mut before = 0u32;
@@ -60,6 +60,33 @@ impl<'a> Bitmap<'a> {
     pub(super) fn read_by_rank(&self, row: u32) -> [&'a [u8]; 2] {
         let pair = row as usize / 128;
         [self.words[2 * pair..2 * pair + 2].as_bytes(), self.ranks[pair].as_bytes()]
+    }
+
+    /// The words and the ranks of some rows, which start and end at multiples of 128.
+    #[inline(always)]
+    pub(super) fn part(&self, rows: Range<u32>) -> Self {
+        let pairs = rows.start as usize / 128..self.ranks.len().min(rows.end as usize / 128);
+        Self { words: &self.words[2 * pairs.start..2 * pairs.end], ranks: &self.ranks[pairs] }
+    }
+
+    /// The row of a posting, which is among these. They start and end at multiples of 128.
+    #[inline(always)]
+    pub fn row_of(&self, posting: usize, among: Range<u32>) -> u32 {
+        let (Self { words, ranks }, posting) = (self.part(among.clone()), posting as u32);
+        let pair = ranks[1..].iter().filter(|rank| rank.get() <= posting).count();
+        let (mut bits, mut before) = (words[2 * pair].get(), posting - ranks[pair].get());
+        let (mut row, mut later) = (among.start + 128 * pair as u32, words[2 * pair + 1].get());
+        // Each step keeps the half that has it.
+        for width in [64, 32, 16, 8, 4, 2, 1] {
+            let low = (bits & u64::MAX >> (64 - width)).count_ones();
+            (bits, before, row) = select_unpredictable(
+                before >= low,
+                (later, before.wrapping_sub(low), row + width),
+                (bits, before, row),
+            );
+            later = bits >> (width / 2);
+        }
+        row
     }
 
     /// How many of the list's rows are among these bits.

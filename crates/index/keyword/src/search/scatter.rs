@@ -5,7 +5,7 @@ use std::array;
 use super::{
     cursor::{Cursor, Room},
     grow,
-    kernels::{Kernels, SOUGHT_AT_ONCE},
+    kernels::{Kernels, LANES, SOUGHT_AT_ONCE},
     plan::Plan,
     route::SLOTS,
     window::Window,
@@ -167,15 +167,56 @@ impl Scatter {
         add_each::<false>(&mut self.sums, offsets, bounds, &[]);
     }
 
-    /// Visits each posting's offset if its sum reaches what its slot needs. It clears the sums if `CLEARS`, and then
-    /// visits no row twice, provided that no need is 0.
+    /// How many of the current piece's postings come before the last list's.
     #[inline(always)]
-    pub fn reaching<const CLEARS: bool>(&mut self, needs: &[u8; SLOTS], mut visit: impl FnMut(u32, u8)) {
-        for &offset in &self.offsets[self.start..self.postings()] {
-            let sum = &mut self.sums.0[usize::from(offset)];
-            let sum = if CLEARS { std::mem::take(sum) } else { *sum };
+    pub fn before_last(&self) -> usize {
+        if self.taken() == 0 { 0 } else { self.ends[self.ends.len() - 2] as usize - self.start }
+    }
+
+    /// In place of [`Self::add`]: visits each row whose sum reaches what its slot needs, which must not be 0.
+    ///
+    /// The last list is the commonest word's. Its bounds are only compared, so they need no adding and no clearing.
+    #[inline(always)]
+    pub fn reaching_alone(
+        &mut self,
+        kernels: impl Kernels,
+        needs: &[u8; SLOTS],
+        mut visit: impl FnMut(u32, u8),
+    ) {
+        let (before, count) = (self.before_last(), self.taken());
+        let (offsets, sums) = (&self.offsets[self.start..], &mut self.sums.0);
+        for (&offset, &bound) in offsets[..before].iter().zip(&self.bounds) {
+            sums[usize::from(offset)] = sums[usize::from(offset)].saturating_add(bound);
+        }
+        let last =
+            offsets[before..].as_chunks::<LANES>().0.iter().zip(self.bounds[before..].as_chunks::<LANES>().0);
+        for ((offsets, bounds), first) in last.zip((before..count).step_by(LANES)) {
+            let others =
+                if before == 0 { [0; LANES] } else { offsets.map(|offset| sums[usize::from(offset)]) };
+            let own: [u8; LANES] = array::from_fn(|lane| others[lane].saturating_add(bounds[lane]));
+            let needs = kernels
+                .look_up(needs, &offsets.map(|offset| (offset / QUAD_ROWS as u16) as u8 % SLOTS as u8));
+            let reaching = kernels.zeros(&array::from_fn(|lane| needs[lane].saturating_sub(own[lane])));
+            for lane in ones((reaching & u16::MAX >> LANES.saturating_sub(count - first)).into()) {
+                let offset = offsets[lane as usize % LANES];
+                let others = std::mem::take(&mut sums[usize::from(offset)]);
+                visit(offset.into(), others.saturating_add(bounds[lane as usize % LANES]));
+            }
+        }
+        for &offset in &offsets[..before] {
+            let sum = std::mem::take(&mut sums[usize::from(offset)]);
             if sum >= needs[usize::from(offset) / QUAD_ROWS as usize % SLOTS] {
                 visit(offset.into(), sum);
+            }
+        }
+    }
+
+    /// Visits each posting's offset if its sum reaches what its slot needs.
+    #[inline(always)]
+    pub fn reaching(&self, needs: &[u8; SLOTS], mut visit: impl FnMut(u32)) {
+        for &offset in &self.offsets[self.start..self.postings()] {
+            if self.sum(offset) >= needs[usize::from(offset) / QUAD_ROWS as usize % SLOTS] {
+                visit(offset.into());
             }
         }
     }

@@ -208,6 +208,42 @@ fn no_tie_is_lost_where_bounds_have_no_slack() {
     }
 }
 
+/// From one row in a thousand to most, so with blocks, coarse cells and full ones. Some tfs do not fit a byte.
+#[test]
+fn one_word_ranks_as_brute_force_does_and_few_rows_are_offered() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let shares = [0.001, 0.015, 0.05, 0.9];
+    let mut text = || {
+        let mut text = "other ".repeat(random.random_range(0..30));
+        for (word, share) in shares.into_iter().enumerate() {
+            let tf = 400f64.powf(random.random::<f64>().powi(12)) as usize;
+            text += &format!("w{word} ").repeat(tf * usize::from(random.random_bool(share)));
+        }
+        text
+    };
+    let texts = Vec::from_iter((0..20_000).map(|_| text()));
+    let (exact, visible) = (Exact::new(&texts), random_flags(random, texts.len(), 0.9));
+    for parts in [one_segment(&texts), random_layout(random, &texts, &visible)] {
+        let searcher = Searcher::new(&parts, &visible);
+        for query in (0..shares.len()).map(|word| plain(&format!("w{word}"))) {
+            let (statistics, all) = (searcher.statistics(&query), searcher.best(&query, usize::MAX));
+            let matching =
+                (0..texts.len()).filter(|&n| visible[n] && exact.score(n, &query, &statistics) > 0.0);
+            exact.check(&all, &Vec::from_iter(matching), &query, &statistics);
+            for (instructions, limit) in
+                Instructions::available().flat_map(|own| [1, 10, 300].map(|limit| (own, limit)))
+            {
+                let expected = &all[..limit.min(all.len())];
+                for floor in [expected[expected.len() - 1].1, f32::NEG_INFINITY] {
+                    searcher.floor.set(floor);
+                    assert_eq!(searcher.best_with(instructions, &query, &statistics, None, limit), expected);
+                    assert!(searcher.last_offers.get() < 5000);
+                }
+            }
+        }
+    }
+}
+
 /// Texts that favour the first segments, so that the threshold is guessed far too high from them.
 #[test]
 fn segments_that_are_no_fair_sample_lose_no_row() {
