@@ -8,7 +8,7 @@ One scenario's least count was 220-237 in ten runs. tokio wakes a watch channel'
 The simulator's program had always replaced that randomness, but the tests' programs had not. They now include the same file, as do the simulated tests of the log, the map and consensus. Real clocks and threads, which we had suspected too, played no part in the scenarios that we repeated.
 
 A test repeats only with a process to itself, as under nextest, since tokio counts its runtimes. And any change to the code still draws another order, so a bound must hold for every order.
-The slow misses of the dear overload show that. In six runs its three loads had 0.1%, 8.8-9.4% and 10.8-12.7%, so 12.5% for each failed by chance. Their sum was 6.3-7.1%. The bounds are now 8% for the sum, and 2% for the mildest.
+The slow misses of the dear overload show that. In six runs its three loads had 0.1%, 8.8-9.4% and 10.8-12.7%, so 12.5% for each failed by chance. Their sum was 6.3-7.1%. The bounds are now 8% for the sum, 2% for the mildest and, as a second reader asked, a seventh for each.
 
 ## The outside check of an upgrade
 

@@ -132,6 +132,7 @@ fn under_an_overload_of_dear_searches_most_of_the_capacity_is_answered() {
     assert!(all.iter().all(|dear| 20.0 * part(dear, 30) > 0.8), "{all:?}");
     // So that the open bug below gets no worse. It spares the mildest overload, and the sum is 6-7% as the order of tasks varies.
     let sum = |count: fn(&Outcome) -> usize| all.iter().map(count).sum::<usize>();
+    assert!(all.iter().all(|dear| dear.timed_out * 7 < dear.answered), "{all:?}");
     assert!(all[0].timed_out * 50 < all[0].answered, "{all:?}");
     assert!(sum(|it| it.timed_out) * 100 < sum(|it| it.answered) * 8, "{all:?}");
 }
