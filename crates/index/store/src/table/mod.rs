@@ -212,5 +212,6 @@ pub fn part_of(key: DocKey) -> usize {
 
 /// Bits of the key that neither the partition nor the codebook moves depend on.
 pub fn tag(key: DocKey) -> u32 {
-    u32::from_le_bytes([key.0[8], key.0[9], key.0[10], key.0[11]])
+    // One load. LLVM 22 can widen a number that is put together from bytes wrongly: journal/guided-build-fault.md.
+    (u128::from_le_bytes(key.0) >> 64) as u32
 }
