@@ -84,3 +84,11 @@ A debug build read the 598 slip opinions in 23 s, with 88 s of CPU.
 - That black on black is always a redaction. A court's stamp can fall on a scan's black edge.
 - That line numbers are evenly spaced, and that a wide step at a page's top ends its header. Those were the two fixes above.
 - That words can be sorted into lines by height alone. A form's check box joined two lines word by word.
+
+## Frames, cells and table styles
+
+Three more Word files gave up a name: under a shaded frame, left of its cell, and in a first row that the table's style blackens. A style with parts had counted as an unknown background, which let any colour pass.
+Refusing each table whose style has a dark part would fail ordinary headers of white on black. So the parts that apply to each cell are now worked out, for its ink as well as its shade.
+
+Of the 2,065 public Word files above, I ran those with a table or a frame, and 37 made-up ones: 473 in all. Of the 340 that loaded, 336 still do, with the same text. Three of the others are those three.
+The fourth is Apache POI's test of very deeply nested tables, which now ends its reader in a debug build. I did not find out why.

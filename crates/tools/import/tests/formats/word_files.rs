@@ -335,13 +335,74 @@ fn text_that_is_pushed_out_of_its_row_or_off_the_page_is_never_given() {
 }
 
 #[test]
-#[should_panic(expected = "both names are stored")]
-fn text_under_a_shaded_frame_or_left_of_its_cell_is_never_given() {
-    let frame =
-        r#"<w:framePr w:w="4000" w:wrap="none" w:vAnchor="text" w:y="-280"/><w:shd w:fill="000000"/>"#;
-    let covered = paragraph("", "Zebulon") + &paragraph(frame, " ");
-    let outdented = table(&[row("", &[("", &paragraph(r#"<w:ind w:left="-1200"/>"#, "Zebulon"))])]);
-    assert_eq!([covered, outdented].map(|it| stores_the_name(&it)), [false; 2], "both names are stored");
+fn text_under_a_shaded_frame_is_never_given() {
+    let (black, marker) = (r#"<w:shd w:fill="000000"/>"#, run(r#"<w:highlight w:val="black"/>"#, " "));
+    let framed = |wrap: &str, own: &str, content: &str| {
+        let frame = format!(r#"<w:framePr w:w="4000" w:wrap="{wrap}" w:vAnchor="text" w:y="-280"/>"#);
+        format!("<w:p><w:pPr>{frame}{own}</w:pPr>{content}</w:p>")
+    };
+    let after_name = |frame: &str| docx(&(paragraph("", "Zebulon") + frame), &[]);
+    for frame in [
+        framed("none", black, ""),
+        framed("through", r#"<w:shd w:fill="FFFFFF"/>"#, ""),
+        framed("none", "", &marker),
+        framed("none", "", "<w:r><inline><pic/></inline></w:r>"),
+        table(&[row("", &[(black, &framed("none", "", ""))])]),
+    ] {
+        let refusal = read(after_name(&frame), Leniency { allow_gaps: true, accept_changes: false });
+        assert!(refusal.expect_err(&frame).to_string().contains("a shaded frame"), "{frame}");
+    }
+    for frame in [framed("around", black, ""), framed("none", "", &run("", "7"))] {
+        assert!(read(after_name(&frame), Leniency::default()).is_ok(), "{frame}");
+    }
+}
+
+#[test]
+fn text_left_of_its_cell_is_never_given() {
+    let in_cell = |own: &str| table(&[row("", &[("", &paragraph(own, "Zebulon"))])]);
+    for own in [r#"<w:ind w:left="-1200"/>"#, r#"<w:ind w:hanging="1200"/>"#] {
+        assert!(!stores_the_name(&in_cell(own)), "{own}");
+        let refusal = read(docx(&in_cell(own), &[]), Leniency::default()).unwrap_err();
+        assert!(matches!(refusal, Fault::Cramped(_)), "{refusal}");
+    }
+    for own in [
+        r#"<w:ind w:left="-108"/>"#,
+        r#"<w:ind w:left="720" w:hanging="720"/>"#,
+        r#"<w:ind w:left="-1200" w:right="-1200"/><w:jc w:val="center"/>"#,
+    ] {
+        assert!(stores_the_name(&in_cell(own)), "{own}");
+    }
+}
+
+#[test]
+fn text_that_a_part_of_a_tables_style_darkens_is_never_given() {
+    let shown = |part: &str, look: &str, ink: &str| {
+        let color = |it: &str| format!(r#"<w:rPr><w:color w:val="{it}"/></w:rPr>"#);
+        let part = format!(
+            r#"<w:tblStylePr w:type="{part}">{}<w:tcPr><w:shd w:fill="000000"/></w:tcPr></w:tblStylePr>"#,
+            color(ink)
+        );
+        let style = format!(r#"<w:style w:styleId="T">{part}</w:style>"#);
+        let rows = [["Al", "Bo"], ["Cy", "Di"], ["Ed", "Flo"]]
+            .map(|names| row("", &[("", &paragraph("", names[0])), ("", &paragraph("", names[1]))]));
+        let own = format!(r#"<w:tblPr><w:tblStyle w:val="T"/><w:tblLook {look}/></w:tblPr>"#);
+        let file = docx(&format!("<w:tbl>{own}{}</w:tbl>", rows.concat()), &[("styles", &style)]);
+        let rest = read(file.clone(), Leniency { allow_gaps: true, accept_changes: false }).unwrap();
+        assert_eq!(matches!(read(file, Leniency::default()), Err(Fault::Covered(_))), rest.has_gaps);
+        Vec::from_iter(rest.text.split_whitespace()).join(" ")
+    };
+    for (part, look, rest) in [
+        ("firstRow", r#"w:firstRow="1""#, "Cy Di Ed Flo"),
+        ("firstRow", r#"w:val="0000""#, "Al Bo Cy Di Ed Flo"),
+        ("lastRow", r#"w:val="0040""#, "Al Bo Cy Di"),
+        ("lastCol", r#"w:val="0100""#, "Al Cy Ed"),
+        ("band1Horz", r#"w:val="0020""#, "Al Bo Ed Flo"),
+        ("band2Vert", r#"w:val="0200""#, "Al Cy Ed"),
+        ("nwCell", r#"w:val="00A0""#, "Bo Cy Di Ed Flo"),
+    ] {
+        assert_eq!(shown(part, look, "000000"), rest, "{part} {look}");
+        assert_eq!(shown(part, look, "FFFFFF"), "Al Bo Cy Di Ed Flo", "{part} {look}");
+    }
 }
 
 #[test]

@@ -10,8 +10,8 @@ use roxmltree::{Node, NodeId};
 use super::{
     attribute, child, name,
     numbering::Numbering,
-    room::{cut_off, is_crushed},
-    shapes::may_cover,
+    room::{cut_off, is_crushed, is_left_of_its_cell},
+    shapes::{is_covering_frame, may_cover},
     styles::{Look, Styles},
 };
 use crate::{documents::is_telling, source::markup::Font};
@@ -139,6 +139,8 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
         let label = if is_removed { None } else { self.numbering.label(paragraph, self.styles) };
         self.cramped.extend(cut_off(paragraph, self.styles));
         self.cramped.extend(is_crushed(paragraph, self.styles, self.page_width).then(|| paragraph.id()));
+        self.cramped.extend(is_left_of_its_cell(paragraph, self.styles).then(|| paragraph.id()));
+        self.boxes.extend(is_covering_frame(paragraph, self.styles).then_some(self.paragraphs.len() + 1));
         let start = self.open.len();
         self.children(paragraph, Some(paragraph));
         if let Some(label) = label.filter(|_| !self.open[start..].trim().is_empty()) {

@@ -6,6 +6,7 @@ mod numbering;
 mod room;
 mod shapes;
 mod styles;
+mod table_parts;
 
 use std::io::{Cursor, Read};
 
@@ -143,7 +144,7 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
     let has_gaps = !left_out.is_empty();
     if let Some(places) = Places::of("paragraph", writer.boxes).filter(|_| !leniency.accept_changes) {
         return Err(Fault::Unsupported(format!(
-            "{places}: a filled shape or a picture lies on the page, and may cover text. Remove it, or save the file as PDF"
+            "{places}: a filled shape, a shaded frame or a picture lies on the page, and may cover text. Remove it, or save the file as PDF"
         )));
     }
     left_out.extend(places(Look::Hidden).map(|places| format!("the hidden text of {places}")));

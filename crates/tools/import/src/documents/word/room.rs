@@ -16,6 +16,8 @@ const LEAST_LINE: f32 = 0.55;
 const USUAL_WIDTH_POINTS: f32 = 468.0;
 /// The distance between tab stops, past a paragraph's own.
 const TAB_POINTS: f32 = 36.0;
+/// At each side of a cell.
+const USUAL_PADDING_POINTS: f32 = 5.4;
 const UNITS_PER_POINT: f32 = 12_700.0;
 
 /// A length in points. A bare number is in so many parts of one.
@@ -55,7 +57,7 @@ struct Room {
 }
 
 /// The paragraphs that may not show whole in this cell, text box or framed paragraph.
-pub fn cut_off(holder: Node, styles: &Styles) -> Vec<NodeId> {
+pub fn cut_off<'a, 'i>(holder: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Vec<NodeId> {
     let room = match name(holder) {
         "tc" => cell(holder, styles),
         "txbxContent" => text_box(holder),
@@ -68,7 +70,7 @@ pub fn cut_off(holder: Node, styles: &Styles) -> Vec<NodeId> {
 }
 
 /// Takes a block's height from the room.
-fn fill(block: Node, styles: &Styles, room: &mut Room, cut: &mut Vec<NodeId>) {
+fn fill<'a, 'i>(block: Node<'a, 'i>, styles: &Styles<'a, 'i>, room: &mut Room, cut: &mut Vec<NodeId>) {
     match name(block) {
         "p" => {
             let lines = Lines::of(block, styles, room.width);
@@ -94,7 +96,7 @@ fn fill(block: Node, styles: &Styles, room: &mut Room, cut: &mut Vec<NodeId>) {
 }
 
 /// Whether a paragraph's lines are too low for its letters, or it is pushed off the page.
-pub fn is_crushed(paragraph: Node, styles: &Styles, page_width: f32) -> bool {
+pub fn is_crushed<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>, page_width: f32) -> bool {
     const MARGIN_POINTS: f32 = 144.0;
     let tables = paragraph.ancestors().filter(|it| name(*it) == "tbl");
     let indent_of = |table| styles.table_properties(table).find_map(|it| twips(child(it, "tblInd")?, "w"));
@@ -103,6 +105,32 @@ pub fn is_crushed(paragraph: Node, styles: &Styles, page_width: f32) -> bool {
     let Lines { height, size, last_stop, .. } = Lines::of(paragraph, styles, USUAL_WIDTH_POINTS);
     let edges = [origin + first, origin + start, last_stop, end];
     height < LEAST_LINE * size || edges.iter().any(|it| !(-MARGIN_POINTS..page_width).contains(it))
+}
+
+/// Whether a line starts so far left of its cell that whole letters are cut off.
+pub fn is_left_of_its_cell<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> bool {
+    let holder = paragraph.ancestors().find(|it| ["tc", "txbxContent"].contains(&name(*it)));
+    let Some(cell) = holder.filter(|it| name(*it) == "tc") else { return false };
+    let Indents { first, start, end } = Indents::of(paragraph, styles);
+    if first.min(start) >= 0.0 {
+        return false;
+    }
+    let width = cell_width(cell, styles).unwrap_or(USUAL_WIDTH_POINTS);
+    let Lines { count, size, span: Some((from, to)), .. } = Lines::of(paragraph, styles, width) else {
+        return false;
+    };
+    let find = |wanted| styles.paragraph_properties(paragraph).find_map(|it| child(it, wanted));
+    // A list's label hangs in front of the text.
+    let is_listed = find("numPr").is_some_and(|it| value(it, "numId") != Some("0"));
+    let from = if is_listed { from.max(start) } else { from };
+    let spare = (width - end - to).max(0.0);
+    let shift = match find("jc").and_then(|it| attribute(it, "val")) {
+        Some("center") => spare / 2.0,
+        Some("right" | "end") => spare,
+        _ => 0.0,
+    };
+    let left = shift + if count > 1.0 { from.min(start) } else { from };
+    left + padding(cell, styles, &["left", "start"]).unwrap_or(USUAL_PADDING_POINTS) < -size
 }
 
 /// That of the widest page, in points.
@@ -124,7 +152,7 @@ struct Indents {
 }
 
 impl Indents {
-    fn of(paragraph: Node, styles: &Styles) -> Self {
+    fn of<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Self {
         let indent = |key| {
             styles.paragraph_properties(paragraph).find_map(|it| twips(child(it, "ind")?, key)).unwrap_or(0.0)
         };
@@ -138,7 +166,7 @@ impl Indents {
 }
 
 /// The paragraph's own next tab stop: its place, and whether text starts there.
-fn next_stop(paragraph: Node, styles: &Styles, after: f32) -> Option<(f32, bool)> {
+fn next_stop<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>, after: f32) -> Option<(f32, bool)> {
     let lists = styles.paragraph_properties(paragraph).filter_map(|it| child(it, "tabs"));
     let stops =
         lists.flat_map(|it| it.children()).filter_map(|it| Some((twips(it, "pos")?, attribute(it, "val")?)));
@@ -148,7 +176,7 @@ fn next_stop(paragraph: Node, styles: &Styles, after: f32) -> Option<(f32, bool)
         .map(|(place, kind)| (place, ["left", "start"].contains(&kind)))
 }
 
-fn spacing<'a>(paragraph: Node<'a, '_>, styles: &Styles<'a, '_>, key: &str) -> Option<&'a str> {
+fn spacing<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>, key: &str) -> Option<&'a str> {
     styles.paragraph_properties(paragraph).find_map(|it| attribute(child(it, "spacing")?, key))
 }
 
@@ -160,15 +188,17 @@ struct Lines {
     size: f32,
     /// The furthest of the paragraph's own tab stops at which text starts.
     last_stop: f32,
+    /// Where its text starts and where it reaches, as if no line wrapped.
+    span: Option<(f32, f32)>,
 }
 
 impl Lines {
-    fn of(paragraph: Node, styles: &Styles, width: f32) -> Self {
+    fn of<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>, width: f32) -> Self {
         let is_own = |run: &Node| run.ancestors().find(|it| name(*it) == "p") == Some(paragraph);
         let Indents { first, start, end } = Indents::of(paragraph, styles);
         // Where the text ends before each break, as if no line wrapped. Spaces and tabs count once text follows them.
         let (mut ends, mut place, mut size) = (vec![None], first, None::<f32>);
-        let (mut stop, mut last_stop) = (0.0, 0.0_f32);
+        let (mut stop, mut last_stop, mut span) = (0.0, 0.0_f32, None);
         for run in paragraph.descendants().filter(|it| name(*it) == "r").filter(is_own) {
             for part in run.children() {
                 match (name(part), part.text()) {
@@ -187,6 +217,10 @@ impl Lines {
                             let width = styles.width(run, paragraph, text.trim_end());
                             *ends.last_mut().expect("it has one") = Some(place + width);
                             last_stop = last_stop.max(stop);
+                            let blank = &text[..text.len() - text.trim_start().len()];
+                            let own = (place + styles.width(run, paragraph, blank), place + width);
+                            let (from, to) = span.unwrap_or(own);
+                            span = Some((own.0.min(from), own.1.max(to)));
                         }
                         place += styles.width(run, paragraph, text);
                         size = size
@@ -215,20 +249,19 @@ impl Lines {
             (Some(line), _) => LINE * size * line / 12.0,
         };
         let lines = |place: f32| ((place - start) / (width - start - end).max(size)).ceil().max(1.0);
-        Self { count: ends.iter().map(|it| it.map_or(1.0, lines)).sum(), height, size, last_stop }
+        Self { count: ends.iter().map(|it| it.map_or(1.0, lines)).sum(), height, size, last_stop, span }
     }
 }
 
 /// A cell's margin on one side, which may have two names.
-fn padding(cell: Node, styles: &Styles, names: &[&str]) -> Option<f32> {
+fn padding<'a, 'i>(cell: Node<'a, 'i>, styles: &Styles<'a, 'i>, names: &[&str]) -> Option<f32> {
     let of_table = styles.table_properties(cell.ancestors().find(|it| name(*it) == "tbl")?);
     let own = child(cell, "tcPr").and_then(|it| child(it, "tcMar"));
     let mut all = own.into_iter().chain(of_table.filter_map(|it| child(it, "tblCellMar")));
     all.find_map(|margins| twips(names.iter().find_map(|it| child(margins, it))?, "w"))
 }
 
-fn cell_width(cell: Node, styles: &Styles) -> Option<f32> {
-    const USUAL_PADDING_POINTS: f32 = 5.4;
+fn cell_width<'a, 'i>(cell: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Option<f32> {
     let sides = [["left", "start"], ["right", "end"]]
         .map(|it| padding(cell, styles, &it).unwrap_or(USUAL_PADDING_POINTS));
     let table = cell.ancestors().find(|it| name(*it) == "tbl")?;
@@ -260,7 +293,7 @@ fn is_merged(cell: Node, way: &str) -> bool {
         .is_some_and(|it| attribute(it, "val") != Some("restart"))
 }
 
-fn cell(cell: Node, styles: &Styles) -> Option<Room> {
+fn cell<'a, 'i>(cell: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Option<Room> {
     let row = cell.ancestors().find(|it| name(*it) == "tr")?;
     let continues =
         |row: &Node| row.children().any(|it| is_merged(it, "vMerge") && column(it) == column(cell));
@@ -322,7 +355,7 @@ fn text_box(content: Node) -> Option<Room> {
     Some(Room { width, height: height - number(body, "tIns").unwrap_or(3.6) })
 }
 
-fn frame(paragraph: Node, styles: &Styles) -> Option<Room> {
+fn frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Option<Room> {
     let frame = styles.paragraph_properties(paragraph).find_map(|it| child(it, "framePr"))?;
     let height = twips(frame, "h").filter(|it| *it > 0.0 && attribute(frame, "hRule") == Some("exact"))?;
     Some(Room { width: twips(frame, "w").filter(|it| *it > 0.0).unwrap_or(USUAL_WIDTH_POINTS), height })

@@ -2,7 +2,10 @@
 
 use roxmltree::Node;
 
-use super::{attribute, child, name, styles::colour};
+use super::{
+    attribute, child, name,
+    styles::{Styles, colour},
+};
 use crate::documents::Colour;
 
 /// A thinner shape or stroke is a line.
@@ -80,6 +83,22 @@ impl Fill {
     }
 }
 
+/// Whether the paragraph is in a frame that no text flows around, and paints anything. In a header it must be dark.
+pub fn is_covering_frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> bool {
+    let wrap = styles.paragraph_properties(paragraph).find_map(|it| attribute(child(it, "framePr")?, "wrap"));
+    if !matches!(wrap, Some("none" | "through")) {
+        return false;
+    }
+    let is_behind = is_in_margin(paragraph);
+    let has_picture =
+        || paragraph.descendants().any(|it| Fill::of(it).is_some_and(|it| !matches!(it, Fill::Clear)));
+    styles.paints(paragraph).iter().any(|it| !is_behind || it.is_dark()) || (!is_behind && has_picture())
+}
+
+fn is_in_margin(node: Node) -> bool {
+    node.ancestors().any(|it| ["hdr", "ftr"].contains(&name(it)))
+}
+
 /// Whether the element floats, with no text flowing around it, and may make text unreadable. One that is behind the text, as all
 /// of a header's are, must be dark for that.
 pub fn may_cover(float: Node) -> bool {
@@ -100,7 +119,7 @@ pub fn may_cover(float: Node) -> bool {
         }
         _ => return false,
     };
-    let is_behind = is_behind || float.ancestors().any(|it| ["hdr", "ftr"].contains(&name(it)));
+    let is_behind = is_behind || is_in_margin(float);
     let hides = |fill: Fill| match fill {
         Fill::Clear => false,
         Fill::Of(colour) => !is_behind || colour.is_dark(),

@@ -8,6 +8,7 @@ use super::{
     attribute, child, effects, is_on, name,
     room::{letter_width, points, twips},
     shapes::Fill,
+    table_parts::Places,
     value,
 };
 use crate::{documents::Colour, source::markup::Font};
@@ -26,6 +27,7 @@ pub struct Styles<'a, 'i> {
     usual: Option<&'a str>,
     /// The properties of all runs.
     defaults: Option<Node<'a, 'i>>,
+    places: Places<'a, 'i>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +65,12 @@ impl<'a, 'i> Styles<'a, 'i> {
                 && matches!(attribute(style, "default"), Some("1" | "true"))
         };
         let defaults = ["docDefaults", "rPrDefault", "rPr"].into_iter().try_fold(root, child);
-        Self { by_id: all().collect(), usual: all().find(|it| is_usual(it.1)).map(|it| it.0), defaults }
+        Self {
+            by_id: all().collect(),
+            usual: all().find(|it| is_usual(it.1)).map(|it| it.0),
+            defaults,
+            places: Places::default(),
+        }
     }
 
     fn lineage(&self, id: Option<&str>) -> impl Iterator<Item = Node<'a, 'i>> {
@@ -90,12 +97,31 @@ impl<'a, 'i> Styles<'a, 'i> {
         iter::once(table).chain(self.of_table(table)).filter_map(|it| child(it, "tblPr"))
     }
 
+    /// What the style of its table has for a cell: the parts that apply to it, and then the whole. The strongest is first.
+    fn of_cell(&self, cell: Node<'a, 'i>) -> Vec<Node<'a, 'i>> {
+        let around = |inner: Node<'a, 'i>, wanted| inner.ancestors().find(|it| name(*it) == wanted);
+        let Some((row, table)) = around(cell, "tr").and_then(|row| Some((row, around(row, "tbl")?))) else {
+            return Vec::new();
+        };
+        let all = self.of_table(table).flat_map(|it| it.children()).filter(|it| name(*it) == "tblStylePr");
+        let (all, mut own) = (Vec::from_iter(all), Vec::new());
+        if !all.is_empty() {
+            let properties =
+                Vec::from_iter(child(row, "tblPrEx").into_iter().chain(self.table_properties(table)));
+            for part in self.places.parts([cell, row, table], &properties) {
+                own.extend(all.iter().filter(|it| attribute(**it, "type") == Some(part)));
+            }
+        }
+        own.extend(self.of_table(table));
+        own
+    }
+
     /// The properties of a run, or of a paragraph's mark. Its own come first.
     fn run_properties(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> Vec<Node<'a, 'i>> {
         let own_style = self.lineage(child(run, "rPr").and_then(|own| value(own, "rStyle")));
-        let table = paragraph.ancestors().find(|it| name(*it) == "tbl");
+        let cell = paragraph.ancestors().find(|it| name(*it) == "tc");
         let sources = iter::once(run).chain(own_style).chain(self.of_paragraph(paragraph));
-        let sources = sources.chain(table.into_iter().flat_map(|table| self.of_table(table)));
+        let sources = sources.chain(cell.into_iter().flat_map(|cell| self.of_cell(cell)));
         // A formula's run has two sets.
         sources.flat_map(|it| it.children()).filter(|it| name(*it) == "rPr").chain(self.defaults).collect()
     }
@@ -130,8 +156,7 @@ impl<'a, 'i> Styles<'a, 'i> {
         };
         let edge = find("textOutline").and_then(Fill::among).filter(|it| !matches!(it, Fill::Clear));
         let is_clear = |fill: Node| child(fill, "noFill").is_some() || effects::transparency(fill) > 0.9;
-        let highlight = find("highlight").and_then(|it| colour(attribute(it, "val")?));
-        let marker = highlight.map(Ground::from).or_else(|| find("shd").and_then(shade));
+        let marker = marker(&properties);
         let is_marked = marker.is_some_and(|it| {
             ink.unwrap_or(Colour::BLACK).is_like(it.colour) && !it.colour.is_like(Colour::WHITE)
         });
@@ -160,23 +185,36 @@ impl<'a, 'i> Styles<'a, 'i> {
         (look, font)
     }
 
-    /// Nothing, where a text box's fill or a table's style may have any.
-    fn background(&self, paragraph: Node<'a, 'i>) -> Option<Ground> {
+    /// The colours that a paragraph paints behind its text: its own, its runs' and those of the cells around it.
+    pub fn paints(&self, paragraph: Node<'a, 'i>) -> Vec<Colour> {
+        let own = self.paragraph_properties(paragraph).find_map(|it| child(it, "shd")).and_then(shade);
+        let runs = paragraph.descendants().filter(|it| name(*it) == "r");
+        let markers = runs.filter_map(|run| marker(&self.run_properties(run, paragraph)));
+        let cells =
+            paragraph.ancestors().filter(|it| name(*it) == "tc").filter_map(|it| self.shade_of_cell(it));
+        own.into_iter().chain(markers).chain(cells).map(|it| it.colour).collect()
+    }
+
+    fn shade_of_cell(&self, cell: Node<'a, 'i>) -> Option<Ground> {
         let shaded = |node, properties| child(child(node, properties)?, "shd").and_then(shade);
+        let around = |wanted| cell.ancestors().find(|it| name(*it) == wanted);
+        let styles = self.of_cell(cell);
+        let (parts, wholes): (Vec<_>, Vec<_>) = styles.iter().partition(|it| name(**it) == "tblStylePr");
+        let by = |styles: Vec<Node<'a, 'i>>| {
+            styles.into_iter().find_map(|it| shaded(it, "tcPr").or_else(|| shaded(it, "tblPr")))
+        };
+        shaded(cell, "tcPr")
+            .or_else(|| by(parts))
+            .or_else(|| shaded(around("tr")?, "tblPrEx"))
+            .or_else(|| shaded(around("tbl")?, "tblPr"))
+            .or_else(|| by(wholes))
+    }
+
+    /// Nothing, where a text box's fill may have any.
+    fn background(&self, paragraph: Node<'a, 'i>) -> Option<Ground> {
         let own = self.paragraph_properties(paragraph).find_map(|it| child(it, "shd")).and_then(shade);
         let around = |node: Node<'a, 'i>| match name(node) {
-            "tc" => shaded(node, "tcPr").map(Some),
-            "tr" => shaded(node, "tblPrEx").map(Some),
-            "tbl" => {
-                let has_shades = |part: Node| part.descendants().any(|it| name(it) == "shd");
-                let has_parts = self
-                    .of_table(node)
-                    .flat_map(|it| it.children())
-                    .any(|it| name(it) == "tblStylePr" && has_shades(it));
-                let by_style =
-                    || self.of_table(node).find_map(|it| shaded(it, "tcPr").or_else(|| shaded(it, "tblPr")));
-                if has_parts { Some(None) } else { shaded(node, "tblPr").or_else(by_style).map(Some) }
-            }
+            "tc" => self.shade_of_cell(node).map(Some),
             "document" => child(node, "background")
                 .and_then(|it| colour(attribute(it, "color")?))
                 .map(|it| Some(it.into())),
@@ -188,6 +226,13 @@ impl<'a, 'i> Styles<'a, 'i> {
         };
         own.or_else(|| paragraph.ancestors().find_map(around).unwrap_or(Some(Colour::WHITE.into())))
     }
+}
+
+/// A run's highlight, or else its shading.
+fn marker(properties: &[Node]) -> Option<Ground> {
+    let find = |wanted: &str| properties.iter().find_map(|it| child(*it, wanted));
+    let highlight = find("highlight").and_then(|it| colour(attribute(it, "val")?));
+    highlight.map(Ground::from).or_else(|| find("shd").and_then(shade))
 }
 
 /// In lower case.
