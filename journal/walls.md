@@ -105,7 +105,18 @@ Such a search leaves a corrected filing out until the other indexes commit again
 so a rule that shows the first shows the second, until the text comes. The same goes for a text that is corrected out of the wall before its vectors are, which looks like a mended typo.
 And a revision's first vectors are taken for those of all its drafts. Dating them too would hide each new filing from the very session that wrote it. A move that takes a new revision has none of these.
 
-**What I missed.** A tester upgraded a cluster that had holds. Corrections by the earlier program have no times, so those holds pair any drafts of one revision, which the 15 s rule had mostly hidden. An old row does not say whether it is a correction. That is an open bug.
+**What I missed.** A tester upgraded a cluster that had holds. Corrections by the earlier program have no times, so those holds pair any drafts of one revision, which the 15 s rule had mostly hidden. An old row does not say whether it is a correction.
+
+| Option | Verdict |
+| --- | --- |
+| Have a shard distrust rows or commits of earlier releases | It can't tell them. A record does not say whether 0.5.0 or 0.6.0 made it, and merges lose a file's format. That takes a new message or file |
+| Refuse a walled caller any view with a commit from before the upgrade | Chosen. Each sequencer already reports its last such commit in every barrier. It also refuses searches of text alone, which would be safe |
+| That, and nothing more | Not enough. A read of vectors at a *new* commit takes the last kept text of their revision. If the walled draft's text has expired, that is an old hold's open draft |
+| Also refuse walled reads of vectors by id while such a hold remains | Chosen. It lists the holds for each such read, and only in an upgraded cluster |
+
+A view after the upgrade pairs old rows as they last stood, and a restore keeps one view and no holds. So either can pair two drafts only if it caught half of a correction, as above.
+`like` still reads vectors, since its text has their revision. It can reach an old hold's text only if a correction took the filing out of the wall and kept its revision, and the caller holds vector commits from before that.
+These last three points are reasoned, not tested.
 
 With 400,000 passages, walls that hide 1% now cost 1.02-1.06, and the least mean recall at 1%, 50% and 99% is 0.981, 0.982 and 0.995. That is one run, on a busy machine.
 

@@ -30,7 +30,7 @@ pub struct ReadTerms {
     pub ranking: RankingHistory,
     /// That of the newest commit. Requests follow the keyword index's.
     pub level: Level,
-    /// The last commit that was made under earlier rules for answers, or 0. Only the keyword index's is used.
+    /// The last commit that was made under earlier rules for answers, or 0. The joined terms have the keyword index's.
     pub last_earlier_commit: Commit,
 }
 
@@ -59,6 +59,17 @@ pub enum Closure {
 }
 
 impl ReadTerms {
+    /// The last commit of one sequencer that a release before 0.6.0 made, or 0.
+    pub fn last_before_walls(&self) -> Commit {
+        const {
+            assert!(
+                Level::NEWEST.number() == 7,
+                "a later level needs a field for this, as it raises `last_earlier_commit`"
+            )
+        };
+        if self.level <= Level::L7 { self.last_earlier_commit } else { Commit::ZERO }
+    }
+
     /// Joins what the three sequencers report.
     pub fn of_all(each: PerIndex<&Self>, era: u64) -> Self {
         Self {

@@ -41,6 +41,10 @@ impl Caller {
         self.key.filter().map_or(Scope::Whole, |filter| Scope::Behind(filter.wall().clone()))
     }
 
+    pub(crate) fn is_walled(&self) -> bool {
+        self.key.filter().is_some()
+    }
+
     /// Tells its wall from others.
     pub(crate) fn wall_mark(&self) -> Option<u128> {
         self.key.filter().map(KeyFilter::mark)

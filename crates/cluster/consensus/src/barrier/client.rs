@@ -244,6 +244,7 @@ impl Barrier {
             stamps: settled.map(|(_, known)| known.stamp),
             allowances: PerIndex::from_fn(|index| answers[&settled[index].0].allowances[index].clone()),
             terms: ReadTerms::of_all(PerIndex::from_fn(|index| &settled[index].1.terms), era),
+            last_before_walls: settled.map(|(_, known)| known.terms.last_before_walls()),
             ceiling: settled.map(|(_, known)| known.ceiling),
             heard_leader: PerIndex::from_fn(|index| heard_leader(answers, index)),
             sources: settled.map(|(source, _)| Address::clone(source)),

@@ -38,6 +38,8 @@ pub struct Passed {
     pub allowances: PerIndex<Arc<Allowances>>,
     /// As of those stamps.
     pub terms: ReadTerms,
+    /// See [`ReadTerms::last_before_walls`].
+    pub last_before_walls: Commits,
     /// No commit above these existed at `started`, acknowledged or not.
     pub ceiling: Commits,
     /// Whether the leader answered, so that the ceiling also covers a tick that no other voter had yet.

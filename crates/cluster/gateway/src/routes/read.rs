@@ -8,6 +8,7 @@ use tidemark_core::{
     Commits, DocKey, Index, Timestamp,
     limits::{MAX_ID_BYTES, MAX_READ_IDS},
 };
+use tidemark_log::LogClient;
 use tidemark_wire::shard::{Content, Fetched, Held, Missing, Prepare};
 
 use super::reading::Reading;
@@ -41,11 +42,11 @@ impl Gateway {
         index: Index,
         request: ReadRequest,
     ) -> Result<(ReadResponse, Option<Judged>), ApiError> {
-        let (views, mut judged) = (&self.services()?.views, None);
+        let (Services { views, log, .. }, mut judged) = (self.services()?, None);
         let kept = &mut judged;
         let response = self.reading(caller, Reading::Index, |reader| {
             views.numbered((index, request), move |(index, request)| async move {
-                let (mut response, judged) = read(reader, index, request).await?;
+                let (mut response, judged) = read(reader, log, index, request).await?;
                 if caller.is_analyst() {
                     hide_seals(&mut response);
                 }
@@ -128,6 +129,7 @@ async fn missing(
 
 async fn read(
     reader: Reader<'_>,
+    log: &LogClient,
     index: Index,
     request: ReadRequest,
 ) -> Result<(ReadResponse, Option<Judged>), ApiError> {
@@ -154,6 +156,9 @@ async fn read(
         reader
             .pinned(&wanted, |pin| async move {
                 let view = pin.view().await?;
+                if index != Index::Keyword {
+                    pin.check_vectors_readable(log).await?;
+                }
                 let held = pin.read(index, Some(view.seals), keys).await?;
                 let (stamp, judged) = if pin.wanted.max_staleness_ms.is_some() {
                     let (evidence, _) = pin.get_document(view, None, pin.gaps_wanted()).await?;

@@ -43,6 +43,8 @@ pub struct Seen {
     pub newest: PerIndex<CommitStamp>,
     pub leaders: PerIndex<Option<Address>>,
     pub terms: ReadTerms,
+    /// See [`ReadTerms::last_before_walls`].
+    pub last_before_walls: Commits,
     /// The keyword commit that `terms` are as of. An earlier wave may have seen a later one.
     terms_at: Commit,
     /// See [`Passed::whole_by_clock`].
@@ -148,6 +150,7 @@ impl Barriers {
             started,
             newest,
             terms: passed.terms.clone(),
+            last_before_walls: passed.last_before_walls,
             terms_at: stamps.keyword.commit,
             whole_by_clock,
             leaders: passed.leaders.clone(),

@@ -3,6 +3,7 @@
 mod barriers;
 mod content;
 mod documents;
+mod earlier_drafts;
 mod early_holds;
 mod pin;
 mod reader;

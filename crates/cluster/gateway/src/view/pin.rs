@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, Commits, DocKey, Level, Partitioning, SlotRange, Stake, View};
+use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
     Refusal,
@@ -17,6 +18,7 @@ use tidemark_wire::{
 use super::{
     barriers::{Barriers, Seen},
     content::ContentRoom,
+    earlier_drafts,
     early_holds::EarlyHolds,
     wanted::Wanted,
 };
@@ -105,6 +107,9 @@ impl<'a> Pin<'a> {
             return Err(unavailable("the shards have yet to apply the end of the restore").into());
         }
         self.wanted.check_rules(seen.terms.level.max(Level::OLDEST))?;
+        if self.is_walled() {
+            earlier_drafts::check_view(seen, self.wanted, self.at)?;
+        }
         let named = self.at.merge(self.wanted.seals);
         // What the watermark names exists, though perhaps only since the barrier began.
         let watermark = self.seat.wave.survey.watermark;
@@ -115,6 +120,18 @@ impl<'a> Pin<'a> {
             return Err(Failure::Wait);
         }
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
+    }
+
+    fn is_walled(&self) -> bool {
+        self.caller.is_some_and(Caller::is_walled)
+    }
+
+    /// Refuses a read of vectors by id if a text from before the upgrade could vouch for them. It follows [`Self::view`].
+    pub async fn check_vectors_readable(&self, log: &LogClient) -> Result<(), ApiError> {
+        match self.passed.get().filter(|_| self.is_walled()) {
+            Some(seen) => earlier_drafts::check_read(seen, self.wanted, log).await,
+            None => Ok(()),
+        }
     }
 
     /// No request can read a keyword commit before this one, as far as the pin's barrier has shown.

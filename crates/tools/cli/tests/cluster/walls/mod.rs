@@ -3,6 +3,7 @@
 mod reads;
 mod tokens;
 mod twin;
+mod upgraded;
 
 use serde_json::{Value, json};
 use tidemark_client::{Client, ClientOptions};
@@ -34,9 +35,9 @@ fn keys_of(desk: &Desk) -> String {
     format!("--api-keys={}", desk.path().join("keys.json").display())
 }
 
-/// The second gateway, as the holder of a key or a token calls it.
+/// The last gateway, as the holder of a key or a token calls it.
 fn holder(cluster: &Cluster, secret: &str) -> Gateway {
-    let url = cluster.gateways[1].url.clone();
+    let url = cluster.gateways.last().unwrap().url.clone();
     let options = ClientOptions { key: Some(secret.into()), ..ClientOptions::new([&url]) };
     Gateway { client: Client::new(&options).unwrap(), url }
 }
