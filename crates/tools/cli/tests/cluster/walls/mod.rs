@@ -141,8 +141,9 @@ async fn vectors_that_come_before_their_text_show_by_no_route() {
     assert_eq!((ids(&cited), ids(&own)), (names(0..3), names([2])));
     assert_eq!([&own["stages"]["dense"]["left_out"], &own["stages"]["token"]["left_out"]], [1, 1]);
     assert_eq!(ids(&open(&ann, &cited).await), names([2]));
-    let read = ann.read("dense", json!({"ids": names([0, 9]), "session": session})).await;
-    assert_eq!(with(read["documents"][0].clone(), json!({"id": name(9)})), read["documents"][1]);
+    let mut read = ann.read("dense", json!({"ids": names([0, 9]), "session": session})).await;
+    read["documents"][0]["id"] = json!(name(9));
+    assert_eq!(read["documents"][0], read["documents"][1]);
     let path = format!("/v1/documents/{}?session={}", name(0), session.as_str().unwrap());
     assert_eq!(ann.get(&path).await.unwrap_err().status, 404);
 }
