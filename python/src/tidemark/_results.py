@@ -240,7 +240,7 @@ class Held:
     vector: NDArray[np.float32] | None
     tokens: NDArray[np.float32] | None
     veiled: bool = False
-    """Only a seal by filter keeps the content back. A public correction uses such vectors again."""
+    """The content is withheld but not sealed, so an admin can still release it."""
 
     @classmethod
     def from_json(cls, held: Json) -> "Held":

@@ -43,8 +43,7 @@ pub struct HeldDocument {
     /// The highest ever deleted.
     #[schema(value_type = Option<u64>)]
     pub deleted_revision: Option<Revision>,
-    /// Only a seal by filter keeps the content back. If that is a vector, a public correction of the text will use it again.
-    /// A text can be veiled with no `revision`, if it was never stored or has been erased.
+    /// The content is withheld but not sealed, so an admin can still release it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub veiled: bool,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-/// The first 128 bits of a BLAKE3 hash of a filing's text and fields, or of its vectors. How it is made is part of the stored format.
+/// The first 128 bits of a BLAKE3 hash of a filing's text and fields. How it is made is part of the stored format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 
@@ -24,16 +24,6 @@ impl Digest {
             // No gateway stores such fields.
             Err(_) => add(&mut hasher, b'?', fields_json.as_bytes()),
         }
-        Self::finish(&hasher)
-    }
-
-    pub fn of_vectors<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("tidemark filing vectors, version 1");
-        parts.into_iter().for_each(|part| add(&mut hasher, b'v', part));
-        Self::finish(&hasher)
-    }
-
-    fn finish(hasher: &blake3::Hasher) -> Self {
         Self(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }

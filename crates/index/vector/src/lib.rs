@@ -22,7 +22,7 @@ pub use crew::Crew;
 pub use dense::{
     ANY_TAG, Band, Brief, Card, CardQuery, CardSlot, CellTable, DenseCollector, DenseSearch, DenseSegment,
     Explored, Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset, Surveys,
-    TableView, TableWriter, TagFilter, Tags, Trail, Umpire, dense_digest, encode_dense, is_same_dense,
+    TableView, TableWriter, TagFilter, Tags, Trail, Umpire, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, are_safe_scales, check};
 pub use ranks::near_rank;

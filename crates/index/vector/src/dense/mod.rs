@@ -29,7 +29,7 @@ pub use matching::{Matching, Part, Subset};
 pub use merit::{Band, Brief, Explored, Ruling, Surveys, Trail, Umpire};
 pub(crate) use merit::{Goal, JURIES};
 pub(crate) use row::{Place, Row, row_width};
-pub use row::{dense_digest, encode_dense, is_same_dense};
+pub use row::{encode_dense, is_same_dense};
 pub use scorer::Hopeful;
 pub use search::DenseSearch;
 pub use segment::DenseSegment;

@@ -105,11 +105,6 @@ pub fn is_same_dense(one: &[u8], other: &[u8]) -> bool {
     vector_parts(one).is_some_and(|one| Some(one) == vector_parts(other))
 }
 
-/// Equal for rows that are [the same](is_same_dense).
-pub fn dense_digest(content: &[u8]) -> tidemark_core::Digest {
-    tidemark_core::Digest::of_vectors(vector_parts(content).unwrap_or_default())
-}
-
 /// A sketch depends on the cell, so it is not among them.
 fn vector_parts(content: &[u8]) -> Option<[&[u8]; 3]> {
     let row = Row::read(content)?;
