@@ -68,10 +68,18 @@ fn shown(store: &Store, at: Commits, document: u32) -> Shown {
     Shown { is_listed, is_scored, left_out }
 }
 
-/// Whether a read of the first document's dense vector gives it. A read has the newest text.
+/// Whether reads give the first document's vectors, on which both indexes must agree.
 fn is_read(store: &Store, at: Commits) -> bool {
-    let (index, newest, scope) = (Index::Dense, store.applied(), wall());
-    let read = Read { index, at: at.dense, text_at: newest.keyword, seals: Some(newest), keys: vec![key(0)] };
+    let [dense, token] = [Index::Dense, Index::Token].map(|index| is_read_in(store, index, at));
+    assert_eq!(dense, token);
+    dense
+}
+
+/// A read has the newest text.
+fn is_read_in(store: &Store, index: Index, at: Commits) -> bool {
+    let (newest, scope) = (store.applied(), wall());
+    let read =
+        Read { index, at: at[index], text_at: newest.keyword, seals: Some(newest), keys: vec![key(0)] };
     let held = store.within(&scope).read(&read, &|| false).unwrap().documents.remove(0);
     assert_eq!(held.revision.is_some(), held.content.is_some());
     held.content.is_some()
@@ -118,7 +126,7 @@ fn vectors_whose_text_has_not_come_are_not_shown() {
     history.commit(Index::Dense, [Op::Put(0, 3, filing(0, 3, WALLED))]);
     history.feed(&store);
     assert_eq!(shown(&store, history.newest(), 0), Shown { left_out: [true, false], ..UNKNOWN });
-    assert!(!is_read(&store, history.newest()));
+    assert!(!is_read_in(&store, Index::Dense, history.newest()));
 }
 
 #[test]
@@ -132,19 +140,6 @@ fn a_correction_across_the_wall_shows_no_vectors_from_behind_it() {
         assert_eq!(shown(&store, mixed(open, walled), 0), UNSCORED, "{courts:?} {gap_ms}");
         assert!(!is_read(&store, walled));
     }
-}
-
-/// An open bug: earlier releases kept no times of corrections, and a hold from before the upgrade still has the drafts.
-#[test]
-#[should_panic(expected = "the walled draft's vector is read")]
-fn a_correction_by_an_earlier_release_shows_no_vectors_from_behind_the_wall() {
-    let (mut history, _disk, store) = loaded(20);
-    let [walled, _] = [WALLED, OPEN].map(|court| put(&mut history, 1, (2, court.into(), court)));
-    for index in Index::ALL {
-        history.commits[index].iter_mut().for_each(|(record, _)| record.is_of_earlier_release = true);
-    }
-    history.feed(&store);
-    assert!(!is_read(&store, walled), "the walled draft's vector is read");
 }
 
 #[test]

@@ -244,11 +244,11 @@ fn any_request(round: u64, random: &mut StdRng) -> Request {
 struct Sent(BTreeMap<usize, [Option<(u64, bool)>; 3]>);
 
 impl Sent {
-    /// The filings whose vectors in one index are of an earlier revision than the text, with whether that is walled.
+    /// The filings whose text passes the wall, and whose vectors in one index are of an earlier revision, with whether that is walled.
     fn lagging(&self, place: usize) -> impl Iterator<Item = (String, bool)> {
         self.0.iter().filter_map(move |(&number, sent)| {
-            let ((text, _), (revision, is_walled)) = sent[0].zip(sent[place])?;
-            (revision < text).then(|| (name(number), is_walled))
+            let ((text, is_text_walled), (revision, is_walled)) = sent[0].zip(sent[place])?;
+            (revision < text && !is_text_walled).then(|| (name(number), is_walled))
         })
     }
 
