@@ -238,6 +238,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [One outside check, and what it found](outside-check.md)
 - [The time that the tests take](test-time.md)
 - [A CI that fails only for faults](a-steady-ci.md)
+- [A guided build gave wrong answers](guided-build-fault.md)
 
 ## What was checked
 
