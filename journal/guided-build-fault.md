@@ -63,7 +63,7 @@ The search is a heuristic. It does not follow jump tables, and a correct 64-bit 
 | Delete the guided build | No. That would cost a tenth more CPU, and plain builds have the same back end |
 | A compiler flag | We found none that turns the pattern off |
 | A newer compiler | The real cure. None with the fix was at hand. Take one when the function above compiles correctly |
-| Read the tag with one load | Done. It leaves no halves to merge at this place, and does nothing for others |
+| Read the tag with one load | Done. A guided build with it has no such 16-bit move, and listed no missing ids in six loads. It does nothing for other places |
 | Prove the program that is packaged | Done, for guided and plain builds |
 
 `scripts/prove-build` loads 30,000 documents and requires that no index lacks any. It then runs `tidemark bench` with checked answers, and `tidemark check`. It fails the faulty program and passes the patched copy.
