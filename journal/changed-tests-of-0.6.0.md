@@ -1,6 +1,6 @@
 # Tests that changed with the new seals, the fence and the new words
 
-Each row is its author's own account. [The last section](#a-second-reading) has a second reader's verdicts, and what was restored.
+Each row is its author's own account. A [second](#a-second-reading) and a [third](#a-third-reading) reading have other readers' verdicts, and what was restored.
 
 ## Rules, sweeps and writes
 
@@ -266,3 +266,44 @@ and a second cluster beside a shard that was named as off or has an old disk. Th
 | A second cluster after a recovery on a former voter, or beside the forced voter's old disk | A trade. Both pass the fence only by "every voter". Always asking a shard would end them, and refuse all writes while every shard is down |
 | Audit logs from between two runs, or missing for a whole gateway | Inherent after a restore into a new cluster. After a forced recovery the status lists the gateways, so the import could fail for one whose log is absent or ends too soon |
 | A longer party that begins alike | The text does tell them apart. But a short name is a fair name for the longer party, so it is a case of two readings |
+
+## A third reading
+
+Another model, which wrote none of Tidemark, read every changed line of the tests and checkers after acf4ed1d, and six earlier commits that nobody had read. It ran no mutant.
+
+### As strict, or stricter
+
+| Change | Why |
+| --- | --- |
+| store `walls.rs`, rewritten | It follows the new rule, and a random model now covers any three commits. Two old expectations are gone by design: an edit in transit is left out, and a text that passes is listed beside another draft's vectors |
+| fa312f8c, 49996985, 46171214 | A new case, a new route, and a simulated cluster that stops when it is dropped |
+| 3f89ea51 | The old case is one of three, and an import that reads too early now fails |
+| `trickle` | The steady writer's load is back, and the sum's bounds are narrower. Loaders may be refused later, as the falling rate intends |
+| `spare_pages` | One write must leave just one page again. It takes the first of three tries that kept any, and skips only if the build is on tmpfs |
+| The outside check's searches behind walls | A hit must have one revision, and so must vectors that are read |
+| sim `splits`, `walls::vectors_that_come_before_their_text…` | The same assertions. The second compared a copy that had lost its nulls, and so always failed |
+| The expected failures for a subsection, a shaded frame and a hold of 0.5.0 | Each is fixed, and has a test that passes |
+
+### Weaker, and now restored
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| store `walls.rs` | Reads of token vectors | Both indexes are read, and must agree |
+| `partitionings` | It compared only candidates with a filtered search, so `left_out` could have named walled documents | All that a wall holds back must be held back under the filter too. Which index is blamed is left to `walls.rs` |
+| `twin` | It ignored filings with lagging vectors in `missing` and in reads, even if their text was walled | Only those whose text passes are set aside |
+| The dear overload (aa1af733) | Any bound on slow misses, and then one for each load | 14.3% for each, where it had 12.5% and failed by chance. The bounds of 8% in all and 2% for the mildest are new |
+| `briefs`, `patches` (6b723a59) | They repeated any 503, and one had a longer deadline | Only a call that was starved of cores is repeated |
+
+### Still weaker
+
+| Test | How |
+| --- | --- |
+| The outside check of an upgrade | It failed for any missed search. On a crowded machine it now passes a pause that ends by itself. It is stricter for an absent node, and `scripts/test` runs it alone. Snippets are not compared across the upgrade |
+| Python's searches | The machine counts as crowded when some thread waits for 15% of the time, which is likely beside the other tests. So they no longer guard the deadline of 2 s. What they require of answers is unchanged |
+| The outside check's walled reads of vectors | A corrected filing may be hidden for ever. That excused none of 1,152 in one run, since walled analysts read no corrected filing. The store's tests cover it |
+| `twin` | A read of lagging vectors beside a text that passes is not compared. The store's tests cover it |
+
+### Expected failures
+
+The 15 new ones that remain were read, and the eight simulated ones were run, with that of the dear overload. Each fails at an assertion with its own message, and a failure of its set-up has another.
+The one for an erasure shows only a likely cause. It depends on the kernel's priorities, so it would not fail where those have no effect. That for a bulk load is a guess at the stall that was seen.
