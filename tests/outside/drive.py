@@ -12,6 +12,7 @@ from pathlib import Path
 
 import walled
 from clerks import amend, rota
+from copies import Copies
 from corpus import INDEXES, PREFIX, Json, Pool
 from eraser import Eraser
 from followers import SAVED, Follower
@@ -218,6 +219,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--held", type=int, default=8, help="searches under each hold")
     parser.add_argument("--clerks", action="store_true", help="also correct filings and seal by filter")
     parser.add_argument("--followers", action="store_true", help="also run saved searches with `since`")
+    parser.add_argument("--copies", action="store_true", help="send late batches to a second gateway too")
     parser.add_argument("--canaries", action="store_true", help="time each gateway's pauses in service")
     parser.add_argument("--wrong-clocks", action="store_true", help="some node's clock may differ from this")
     return parser.parse_args()
@@ -238,6 +240,7 @@ def main() -> None:
     }
     client = Client(options.url.split(","), secrets, options.ca, options.history, header)
     run = Run(client, Pool(**shape), [path.name for path in options.analyst_key_files])
+    run.copies = Copies(client) if options.copies else None
     writers = [Writer(run, index, number) for number in range(WRITERS_PER_INDEX) for index in INDEXES]
     load(run, writers, options.documents)
     analysts = Analysts(run, options.think)
@@ -255,6 +258,9 @@ def main() -> None:
         *([Eraser(run, options.erase_after).work] if options.erase_after else []),
     ]
     supervise(run, jobs, options.seconds, options.patience)
+    if run.copies:
+        run.copies.finish()
+        run.copies = None
     # One index alone gets this document, so that the last lists of missing ones are never empty.
     writers[0].save(run.source.add_bulk(1))
     read_back(run)

@@ -19,6 +19,7 @@ from history import HISTORY
 from judge import judge
 from nodes import PORTS, STATUS_SECONDS, Cluster, Layout, Node
 from splits import SPLIT_FAULTS, split
+from starving import STARVING_FAULTS, starve
 from traces import scan
 from upgrades import UPGRADE_FAULTS, upgrade
 from zones import ZONE_FAULTS, lose_zone
@@ -70,6 +71,10 @@ class Ordeal(Cluster):
     def inflict(self, fault: str) -> None:
         if fault in ZONE_FAULTS + SPLIT_FAULTS:
             (lose_zone if fault in ZONE_FAULTS else split)(self, fault)
+            self.recover()
+            return
+        if fault in STARVING_FAULTS:
+            starve(self, fault)
             self.recover()
             return
         if fault in UPGRADE_FAULTS:
@@ -280,7 +285,7 @@ def main() -> None:
     parser.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to make clocks wrong")
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--seed", type=int, default=1)
-    kinds = FAULTS + ZONE_FAULTS + SPLIT_FAULTS + UPGRADE_FAULTS
+    kinds = FAULTS + STARVING_FAULTS + ZONE_FAULTS + SPLIT_FAULTS + UPGRADE_FAULTS
     parser.add_argument("--faults", nargs="+", choices=kinds, default=FAULTS)
     parser.add_argument("--next-binary", type=os.path.abspath, help="the program that an upgrade goes to")
     parser.add_argument("--partitions", type=int, default=Layout.partitions)

@@ -143,8 +143,10 @@ def gather(records: list[Json]) -> list[Batch]:
             fresh = Batch(record["index"], record["request"], record["start"])
             batch = batches.setdefault(record["batch"], fresh)
             if status == 200:
-                batch.acknowledged, batch.commit = record["end"], record["answer"]["commit"]
-                batch.commit_time = seconds(record["answer"]["commit_time"])
+                # Both copies of a batch may be acknowledged, and the second changes nothing.
+                batch.acknowledged = min(batch.acknowledged, record["end"])
+                batch.commit = min(batch.commit, record["answer"]["commit"])
+                batch.commit_time = min(batch.commit_time, seconds(record["answer"]["commit_time"]))
                 if is_beaten(record):
                     batch.request = batch.request | {"changes": []}
             else:

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Iterable
 
 import numpy as np
+from copies import Copies, may_be_copied
 from corpus import (
     COURTS,
     DENSE_DIMS,
@@ -64,6 +65,7 @@ class Run:
         self.stop, self.give_up = threading.Event(), math.inf
         self.lock, self.serial = threading.Lock(), itertools.count()
         self.saved = "0.0.0"
+        self.copies: Copies | None = None
         self.searches: deque[Json] = deque(maxlen=1500)
         self.receipts: list[Json] = []
         # The searches that were made under holds.
@@ -86,8 +88,10 @@ class Run:
     def insist(self, kind: str, method: str, path: str, body: Json, **notes: Json) -> Json:
         """Sends a request until it succeeds or the run gives up. Its attempts share one `batch`."""
         batch = next(self.serial)
+        is_copied = kind == "write" and may_be_copied(notes)
         while True:
-            record = self.client.call(kind, method, path, body, batch=batch, **notes)
+            sender = self.copies if self.copies and is_copied else self.client
+            record = sender.call(kind, method, path, body, batch=batch, **notes)
             is_final = record["status"] == 200 or (kind, record["status"]) in FINAL
             if is_final or time.monotonic() > self.give_up:
                 return record

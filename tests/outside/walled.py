@@ -11,7 +11,7 @@ from collections.abc import Iterator
 import numpy as np
 from corpus import DRAFTS, INDEXES, LAST_DRAFT, Flags, Json, Pool, number
 from model import Model, State, Verdict, seconds
-from run import Run, numbers
+from run import Run, commits, numbers
 
 HIDDEN_COURT, FIRST_YEAR = 3, 2010
 # The first hides a few documents, and the second most.
@@ -62,12 +62,18 @@ def hides(record: Json, hit: Json) -> bool:
     return is_walled(record) and (hidden[record["key"]] or len(set(hit["revisions"].values())) > 1)
 
 
+def mixed_commits(run: Run) -> Json:
+    """Commits of different times, which pair a filing's text with vectors from its other side of the wall."""
+    earlier = [*list(run.searches)[-random.choice((10, 300)) :], *run.held[-1:]]
+    return {"at": {index: commits(random.choice(earlier)["answer"])[index] for index in INDEXES}}
+
+
 def work(run: Run, key: str, think: float) -> None:
     """Its answers stay out of the run's lists, since others would repeat them without the wall."""
     while not run.stop.wait(random.expovariate(1 / think)):
         draw, docs = random.random(), [*list(run.source.busy), *random.choices(run.source.bulk, k=30)]
         if draw < 0.5:
-            body = run.query() | {"session": run.saved}
+            body = run.query() | (mixed_commits(run) if random.random() < 0.4 else {"session": run.saved})
             first = run.client.call("search", "POST", "/v1/search", body, key=key)
             if first["status"] == 200 and draw < 0.15:
                 run.repeat(first, key=key)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from faults import DISK_FAULTS, FAULTS, NETWORK_FAULTS, PROCESS_FAULTS
 from nodes import PORTS
+from starving import STARVING_FAULTS
 from zones import ZONE_FAULTS
 
 TINY = "--documents=2000 --changes=30 --analysts=3"
@@ -34,6 +35,7 @@ SCENARIOS = {
     "proof-upgrade": f"{TINY} --in-order --faults upgrade_calm",
     "proof": f"{TINY} --in-order --faults split zone_empty",
     "proof-erasing": f"{TINY} --erase-after=10 --seconds=40 --faults kill pause",
+    "slow": f"{LARGE} --copies --once --faults {' '.join(STARVING_FAULTS * 2)} old empty kill_many",
 }
 
 
