@@ -86,7 +86,7 @@ impl Level {
     /// The oldest that it still speaks: that of the release before, if a cluster can come from there without a stop.
     pub const OLDEST: Self = Self::L7;
     /// Stored samples bind this level and the earlier ones.
-    pub const RELEASED: Self = Self::L6;
+    pub const RELEASED: Self = Self::L7;
 
     /// A next level that exists only for tests. It has the next number of every format, another field in heartbeats and in
     /// the sequencer's snapshots, and a rule for words of its own.

@@ -36,7 +36,7 @@ fn released_messages_keep_their_bytes() {
         GetErasures, GetRequiredErasure, Clean, Survey, HasCopy,
         GetParkingRoom, ParkPiece, ReadParked, ListParked, ListVariants, GetReliance,
 
-        Prepare, Gather, GatherHits, Fetch, Read, Missing, HoldCosts, GetDocument, GetGaps, GetStandings, List, Count,
+        Prepare, Gather, GatherHits, Rerank, Fetch, Read, Missing, HoldCosts, GetDocument, GetGaps, GetStandings, List, Count,
         LookUp, Describe, ReadPassages, LackedDeletes, ListDoubts, CountWithheld, Inventory, ExportPuts, AnyPasses,
         EachPasses, ListChanges, ListGroups, ListRows, GetProgress, WatchProgress, GetCodebook, GetUsage,
         GetLacks, OwesHandover, DiskFails, GetMigration,

@@ -83,7 +83,7 @@ fn method_numbers_are_found_in_both_of_their_forms() {
 fn the_level_of_a_release_is_marked_as_released() {
     assert_eq!(
         (env!("CARGO_PKG_VERSION"), Level::RELEASED),
-        ("0.6.0", Level::L6),
+        ("0.6.0", Level::L7),
         "for a release, run scripts/store-samples, and then set `Level::RELEASED` and this pair"
     );
 }
