@@ -282,6 +282,7 @@ Another model, which wrote none of Tidemark, read every changed line of the test
 | `spare_pages` | One write must leave just one page again. It takes the first of three tries that kept any, and skips only if the build is on tmpfs |
 | The outside check's searches behind walls | A hit must have one revision, and so must vectors that are read |
 | sim `splits`, `walls::vectors_that_come_before_their_text…` | The same assertions. The second compared a copy that had lost its nulls, and so always failed |
+| The outside check's copied batches | A batch counts from its first acknowledgement, which is all that it had before |
 | The expected failures for a subsection, a shaded frame and a hold of 0.5.0 | Each is fixed, and has a test that passes |
 
 ### Weaker, and now restored
@@ -293,6 +294,7 @@ Another model, which wrote none of Tidemark, read every changed line of the test
 | `twin` | It ignored filings with lagging vectors in `missing` and in reads, even if their text was walled | Only those whose text passes are set aside |
 | The dear overload (aa1af733) | Any bound on slow misses, and then one for each load | 14.3% for each, where it had 12.5% and failed by chance. The bounds of 8% in all and 2% for the mildest are new |
 | `briefs`, `patches` (6b723a59) | They repeated any 503, and one had a longer deadline | Only a call that was starved of cores is repeated |
+| The samples' check of a release | The new version number was paired with the old level, so nothing asked for level 7 to be frozen | It is marked as released |
 
 ### Still weaker
 
