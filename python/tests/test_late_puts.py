@@ -323,3 +323,37 @@ def test_a_call_that_waits_for_its_turn_undoes_no_correction_of_that_time(url: s
     proxy.hangs_up.clear()
     asyncio.run(write_in_turn())
     assert held_text(url, "waiting") == "corrected"
+
+
+# Only `pytest.fail` is expected, so a failed assertion still fails the test.
+open_bug = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue")
+
+
+@open_bug
+def test_a_writer_undoes_no_correction_that_is_made_while_it_reads_its_ops(url: str) -> None:
+    with Client(url) as client, Client(url) as other:
+
+        def slow_source() -> Iterator[Put]:
+            yield Put("being-read", 1, text="draft")
+            other.write("keyword", [Put("being-read", 1, text="corrected")])
+            assert held_text(url, "being-read") == "corrected"
+            yield Put("read-last", 1, text="draft")
+
+        with suppress(NotSaved):
+            client.writer("keyword").write(slow_source())
+    assert held_text(url, "read-last") == "draft"
+    if held_text(url, "being-read") != "corrected":
+        pytest.fail("the draft has undone its correction")
+
+
+@open_bug
+def test_a_batch_that_one_gateway_holds_is_soon_sent_to_another(url: str, proxy: Proxy) -> None:
+    proxy.hangs_up.clear()
+    with Client([proxy.url, url]) as client:
+        start = time.monotonic()
+        client.writer("keyword").write([Put("held", 1, text="saved")])
+        seconds = time.monotonic() - start
+    assert proxy.has_kept.is_set() and held_text(url, "held") == "saved"
+    # The Rust client sends a copy after 0.4 s.
+    if seconds > 2:
+        pytest.fail(f"the batch took {seconds:.1f} s")

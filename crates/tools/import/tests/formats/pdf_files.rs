@@ -88,6 +88,28 @@ fn letters_that_meet_and_stay_readable_refuse_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "a word under sparse marks is stored")]
+fn a_word_under_sparse_marks_is_never_given() {
+    let is_stored = |marks: &str| {
+        let page = [public(), line(200, 700, 12, "Anna"), line(200, 700, 12, marks)].concat();
+        text_of(page, GAPS).unwrap().contains("Anna")
+    };
+    assert_eq!(["", "XXX", "*******", "////////////"].map(is_stored), [true, false, false, false]);
+    assert_eq!(["***", "///"].map(is_stored), [false; 2], "a word under sparse marks is stored");
+}
+
+#[test]
+#[should_panic(expected = "a stamp fails its file")]
+fn a_page_with_a_stamp_across_its_text_is_taken() {
+    let prose = String::from_iter((0..8).map(|it| line(72, 500 + 14 * it, 12, &"So ordered. ".repeat(7))));
+    let stamped_at = |y| format!("{prose} 1 0 0 rg {}", line(150, y, 36, "FILED"));
+    assert_eq!(text(stamped_at(650)).matches("ordered").count(), 56);
+    let refusal = text_of(stamped_at(530), Leniency::default()).err();
+    assert!(refusal.as_ref().is_none_or(|it| it.contains("text is typed over")), "{refusal:?}");
+    assert!(refusal.is_none(), "a stamp fails its file");
+}
+
+#[test]
 #[should_panic(expected = "a map fails like a scan")]
 fn a_page_that_is_mostly_a_picture_is_taken() {
     let map =

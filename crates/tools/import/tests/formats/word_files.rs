@@ -375,6 +375,34 @@ fn text_left_of_its_cell_is_never_given() {
 }
 
 #[test]
+#[should_panic(expected = "text right of its cell is stored")]
+fn text_right_of_its_cell_is_never_given() {
+    let with_indent = |twips: i32| {
+        let own = format!(r#"<w:ind w:right="{twips}"/>"#);
+        let line = paragraph(&own, "The witness who saw the second payment is Zebulon");
+        table(&[row("", &[("", &line), (r#"<w:shd w:fill="000000"/>"#, "<w:p/>")])])
+    };
+    assert!(stores_the_name(&with_indent(0)));
+    assert!(!stores_the_name(&with_indent(-2880)), "text right of its cell is stored");
+}
+
+#[test]
+#[should_panic(expected = "a frame's text under another frame is stored")]
+fn a_frames_text_under_another_frame_is_never_given() {
+    let frame = |height: u32, y: u32| {
+        let place = format!(r#"w:hAnchor="page" w:vAnchor="page" w:x="2000" w:y="{y}""#);
+        format!(r#"<w:framePr w:w="4000" w:h="{height}" w:wrap="around" {place}/>"#)
+    };
+    let with_bar_at = |y| {
+        paragraph(&frame(300, 3000), "Zebulon")
+            + &paragraph("", "Public.")
+            + &paragraph(&(frame(320, y) + r#"<w:shd w:fill="000000"/>"#), "")
+    };
+    assert!(stores_the_name(&with_bar_at(6000)));
+    assert!(!stores_the_name(&with_bar_at(3000)), "a frame's text under another frame is stored");
+}
+
+#[test]
 fn text_that_a_part_of_a_tables_style_darkens_is_never_given() {
     let shown = |part: &str, look: &str, ink: &str| {
         let color = |it: &str| format!(r#"<w:rPr><w:color w:val="{it}"/></w:rPr>"#);
