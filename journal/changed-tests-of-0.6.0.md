@@ -307,5 +307,5 @@ Another model, which wrote none of Tidemark, read every changed line of the test
 
 ### Expected failures
 
-The 15 new ones that remain were read, and the eight simulated ones were run, with that of the dear overload. Each fails at an assertion with its own message, and a failure of its set-up has another.
+The 21 new ones that remain at 02e42ff4 were read, and the eight simulated ones were run, with that of the dear overload. Each fails at an assertion with its own message, and a failure of its set-up has another.
 The one for an erasure shows only a likely cause. It depends on the kernel's priorities, so it would not fail where those have no effect. That for a bulk load is a guess at the stall that was seen.
