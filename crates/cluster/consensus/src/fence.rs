@@ -76,6 +76,16 @@ impl Fence {
 
     /// Returns once any one shard has answered that it follows `era`, however long that takes.
     pub async fn ask_shards(&self, era: u64, question: &impl Call<Reply = Follower>) {
+        self.ask_among(|| self.shards().unwrap_or_default(), era, question).await;
+    }
+
+    /// As [`Self::ask_shards`], for a caller that knows the shards better than the node's map does.
+    pub async fn ask_among(
+        &self,
+        shards: impl Fn() -> BTreeSet<Address>,
+        era: u64,
+        question: &impl Call<Reply = Follower>,
+    ) {
         let ask = async |shard: Address| loop {
             match self.rpc.call(&shard, question, Instant::now() + PATIENCE).await {
                 Ok(answer) if answer.is_shard_of(era) => return shard,
@@ -86,7 +96,7 @@ impl Fence {
         let mut next = Vec::from_iter(self.favourite());
         loop {
             if next.is_empty() {
-                let others = self.shards().into_iter().flatten().filter(|shard| !asked.contains(shard));
+                let others = shards().into_iter().filter(|shard| !asked.contains(shard));
                 next.extend(others.take(asked.len() + 1));
             }
             asked.extend(next.iter().cloned());

@@ -254,11 +254,19 @@ impl Keeper {
             // moved is such a shard itself, since its disk still follows this era.
             have_moved || self.group.pass_fence(deadline).await.is_ok()
         };
+        // From the roster, since this node may be an emptied voter itself, which has no map until it is let in.
+        let shards = || {
+            let listed = self.read(|history| {
+                let shards = history.roster.members().filter(|it| it.role == Role::Shard);
+                shards.map(|it| it.address.clone()).collect()
+            });
+            listed.unwrap_or_default()
+        };
         let either = async {
             tokio::select! {
                 biased;
                 has_passed = voters_agree => has_passed,
-                () = self.voter.fence().ask_shards(question.era, question) => true,
+                () = self.voter.fence().ask_among(shards, question.era, question) => true,
             }
         };
         timeout_at(deadline, either).await.unwrap_or(false)

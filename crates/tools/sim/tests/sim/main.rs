@@ -11,6 +11,7 @@ mod crowds;
 mod cut_links;
 mod drains;
 mod dropped_clusters;
+mod emptied_leader;
 #[path = "../../src/entropy.rs"]
 mod entropy;
 mod erased_filters;
