@@ -69,6 +69,11 @@ impl Seen {
         self.newest.map(|stamp| stamp.commit)
     }
 
+    /// Whether `terms` has every change up to this keyword commit. They can be older than `newest`.
+    pub fn has_terms_through(&self, keyword: Commit) -> bool {
+        self.terms_at >= keyword
+    }
+
     /// Refuses a request that names a commit which the log has lost.
     pub fn check_kept(&self, wanted: &Wanted) -> Result<(), ApiError> {
         for index in Index::ALL {
@@ -176,7 +181,7 @@ impl Barriers {
     /// Whether a later level than the barrier's may govern this keyword commit. Whoever told this gateway of such a commit
     /// has also raised the level that it speaks.
     pub(super) fn may_have_later_rules(&self, seen: &Seen, at: Commit) -> bool {
-        at > seen.terms_at && self.env.level() > seen.terms.level.max(Level::OLDEST)
+        !seen.has_terms_through(at) && self.env.level() > seen.terms.level.max(Level::OLDEST)
     }
 
     fn note_failed(&self, error: String) {
@@ -256,5 +261,52 @@ impl Barriers {
     pub fn with_history<T>(&self, read: impl FnOnce(&History, Now) -> T) -> T {
         let memory = self.memory.lock();
         read(&memory.history, self.now())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::RoleChange;
+    use tidemark_env::Testbed;
+    use tidemark_rpc::Rpc;
+
+    use super::*;
+
+    const RENAMED_AT: Commit = Commit(5);
+
+    /// What voters show who have applied this commit.
+    fn passed(commit: Commit) -> Passed {
+        let mut terms = ReadTerms::default();
+        if commit >= RENAMED_AT {
+            let change = RoleChange { title: Some("name".into()), ..RoleChange::default() };
+            terms.ranking.change(RENAMED_AT, &change);
+        }
+        Passed {
+            stamps: PerIndex::from_fn(|_| CommitStamp { commit, ..CommitStamp::default() }),
+            allowances: PerIndex::from_fn(|_| Arc::default()),
+            terms,
+            last_before_walls: Commits::default(),
+            ceiling: Commits::from_fn(|_| RENAMED_AT),
+            heard_leader: PerIndex::from_fn(|_| false),
+            sources: PerIndex::from_fn(|_| "log:1".into()),
+            leaders: PerIndex::from_fn(|_| None),
+            clocks: Vec::new(),
+            started: Instant::now(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_commit_has_one_set_of_roles_though_a_later_barrier_shows_less() {
+        let testbed = Testbed::new(1);
+        let env = testbed.env("gateway:1");
+        let barriers = Barriers::new(env.clone(), Barrier::start(Rpc::new(env), Vec::new()));
+        // The leader has applied the change. The second wave hears only from voters that have not.
+        for (wave, commit, title) in [(1, 5, Some("name")), (2, 4, None), (3, 5, Some("name"))] {
+            barriers.note_passed(wave, &passed(Commit(commit)));
+            let seen = barriers.seen().unwrap();
+            assert_eq!(seen.commits().keyword, RENAMED_AT);
+            let roles = seen.has_terms_through(RENAMED_AT).then(|| seen.terms.ranking.roles_at(RENAMED_AT));
+            assert_eq!(roles.map(|roles| &*roles.title), title, "wave {wave}");
+        }
     }
 }

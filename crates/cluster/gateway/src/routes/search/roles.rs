@@ -69,7 +69,7 @@ async fn seen_through(views: &Views, pin: &Pin<'_>) -> Result<Arc<Seen>, Failure
     // A shard can report a commit that was made after the pin's barrier began, and the roles may have changed in it.
     let mut seen = views.barriers.seen();
     loop {
-        if let Some(seen) = seen.filter(|seen| seen.newest.keyword.commit >= pin.at.keyword) {
+        if let Some(seen) = seen.filter(|seen| seen.has_terms_through(pin.at.keyword)) {
             return Ok(seen);
         }
         let patience = pin.wanted.deadline.saturating_duration_since(Instant::now());
