@@ -138,3 +138,4 @@ These questions need many machines again, and are written down before any is bor
 1. Which rate counts for 30 minutes on 64 cores, with a guided build and the fixes for slow machines? That takes the 64 cores and two machines for the load.
 2. Does 6,000 count on twelve shards, now that a write need not wait for a slow replica? Six copies was the cluster that missed only by that.
 3. Do 400 million documents hold 6,000 searches a second through four faults? One copy takes 40 shards. What it answers will show whether two copies are enough, or three are needed.
+4. What do the hard cases cost at 60% of that rate, at full size and in three zones? The two clusters of 64 cores stay for that.
