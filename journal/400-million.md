@@ -125,3 +125,21 @@ The next run was to load straight into 40 partitions of one copy, add copies, an
 | What does the report cost? | 24 µs a document, so 160 minutes of one core for 400 million. Its largest parts are splitting the texts, 35%, and making them up, 35%. Each text is read twice, since scores need the word counts, and we found no simple way around that |
 
 With the samples taken out of the records, a report on 400 million gives latencies and misses in 36 s of CPU and 4.7 GB.
+
+## Three copies, at 6,000 a second
+
+[sizing.md](../docs/sizing.md#400-million-short-documents) has the result. The nodes ran a plain release build of a9a1fc69. These are all the runs that were made.
+
+| Run | What happened |
+| --- | --- |
+| A first load, with a guided build | Stopped at 200 million, since [the compiler had broken it](guided-build-fault.md) |
+| The load | 704 s, or 570,000 documents a second, through 7 gateways |
+| One copy, half a minute later, 20 s a step | Of 4,000, 6,000, 8,000 and 10,000 a second it answered 3,550, 4,200, 4,535 and 4,544. A search took 34 ms of CPU |
+| Two more copies | 118 of the 120 shards were ready after six minutes. The last was still filling as the warm-up began |
+| Ten minutes, with four faults | None of 3,603,603 missed. It counts |
+
+**Two copies or three?** By the mean, one copy needs 70% of its cores for 6,000 a second, so two might carry a loss. But one of the 40 machines took twice the others' CPU for the same work, and another lost a fifth to its host. Those
+held the single copy to 4,500. A lone survivor would be such a machine one time in twenty, and there was budget for one try. So we took three, and did not show that two would fail.
+
+A search took 37 ms of CPU, against 89 in 0.4.0 on Zen 3. The processors differ, so that is no measure of the code. [On like machines](scouts.md) it is 0.73 to 0.86 of 0.5.0's, where 0.65 was the aim.
+Brute force took 22 minutes of 8 cores. All of this used about 530 core-hours, of which the broken build wasted about 90.

@@ -139,3 +139,40 @@ These questions need many machines again, and are written down before any is bor
 2. Does 6,000 count on twelve shards, now that a write need not wait for a slow replica? Six copies was the cluster that missed only by that.
 3. Do 400 million documents hold 6,000 searches a second through four faults? One copy takes 40 shards. What it answers will show whether two copies are enough, or three are needed.
 4. What do the hard cases cost at 60% of that rate, at full size and in three zones? The two clusters of 64 cores stay for that.
+
+[The manual](../docs/performance.md) has the results. Every machine was a Zen 5, so the rise from 4,660 to 6,560 at most is mainly the processor's. What the code gained is that a long run holds: writes were searchable in 0.37 s
+although one shard's host took 23% of its cores on average, and 45% for five minutes. The fixes were to [slow replicas](slow-replicas.md) and [slow machines](one-slow-machine.md).
+
+| At 5,000 a second, for 30 minutes | The limit | Measured |
+| --- | --- | --- |
+| CPU ms a search: keyword; dense; the rest | 1.1; 1.1; 0.3 | 3.3; 1.8; 1.3 |
+| CPU µs a write | 21 | 98 |
+| Searches/s, at most | 24,000 | 6,560 when fresh, and about 5,500 to 5,900 later |
+| Mean ms in one gateway: the wave; barrier and statistics; gathering; fetching | 7 in all | 5; 9; 23; 0.4 |
+| The slower partition's shards, %: computing; kernel; stolen; idle | | 50-79; 8; 0-23; 12-18 |
+| The other's | | 68-69; 7; 1-2; 20-21 |
+| Gateways with log nodes | | 24-34; 25-30; 1-18; 28-36 |
+
+The limit was counted on Zen 4. **The keyword stage stands in the way:** it is over half of a search and three times its limit, and with AVX-512 plain words [cost more than in 0.5.0](keyword-coarse-cells.md).
+6,000 with the usual slack needs about a sixth off the shards' work. The gateways' machines spend as long in the kernel as computing.
+
+### All the runs
+
+| Cluster | Build | What happened |
+| --- | --- | --- |
+| 64 and 116 cores | Guided, a9a1fc69 | Hits repeated, and filings were missing for good. [The compiler was at fault](guided-build-fault.md). We had not checked that build before borrowing the machines |
+| 64 cores | Plain, a9a1fc69 | One log node lost 61% of its cores during the load, and went on leading two indexes, so the new handover did not work there. We replaced that machine |
+| | | Steps of 20 s from 4,200 to 6,600: p99 69, 69, 125, 156 and 237 ms. Then 30 minutes at 5,000, and four hard cases |
+| 116 cores | The same | 30 minutes at 6,000 |
+| Another 64 cores | Guided, 44ab4bb4 with the reworded tag | At 6,000, three shards were 99% busy. The gateways counted 8% shed in eight minutes, and 1.2% in the last 20 s, so we stopped it. One gateway did seven eighths of that shedding, which we did not trace |
+| | | Loaded again in three zones, for the faults and the flood |
+
+### What went wrong in the checks
+
+- **The benchmark's plain words can be a citation.** Its check of short lists then flags a right answer, and it does so while it runs, so the record can't be judged again. Queries should leave out such words. We changed no checker to make a run count.
+- The zone was lost on a fixed schedule, before the emptied shard had filled. So that case is a double fault, and only its last minute is the zone alone.
+- The mass seal followed the dump on one cluster, and says more of the dump. Why searches near 300,000 near-duplicates are so dear is not traced. In 0.4.0, at a lower rate, 0.3% were shed.
+- The flood's usual key needed a larger share, as the manual says. Drift never began, for an option that we gave twice.
+- Two of the three runs beside 0.5.0 had top-ten overlaps of 0.94 and 0.93, from about 70 hits each, where 0.5.0 had 1.0. [A large sample](dense-opening.md) shows no difference.
+
+An earlier run on Zen 4, at 2,400 a second, missed nothing for a killed or an emptied shard, and 9% for a slow one. That began the work on slow replicas.
