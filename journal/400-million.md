@@ -142,4 +142,4 @@ With the samples taken out of the records, a report on 400 million gives latenci
 held the single copy to 4,500. A lone survivor would be such a machine one time in twenty, and there was budget for one try. So we took three, and did not show that two would fail.
 
 A search took 37 ms of CPU, against 89 in 0.4.0 on Zen 3. The processors differ, so that is no measure of the code. [On like machines](scouts.md) it is 0.73 to 0.86 of 0.5.0's, where 0.65 was the aim.
-Brute force took 22 minutes of 8 cores. All of this used about 530 core-hours, of which the broken build wasted about 90.
+Brute force took 22 minutes of 8 cores. All of this used about 550 core-hours, of which the broken build wasted about 90.

@@ -64,6 +64,6 @@ The last row includes the first seconds of the fault, before the handover. No wr
 ## What it costs, and what is left
 
 - A batch that was copied may be in either commit, so the benchmark can't judge the answers in between. With a disk that hung for a third of the time, half of the sampled answers were undecidable.
-- Only the Rust client's `deliver` sends copies, and not for a batch that waits until it is searchable. The Python client still waits out a hung disk, for 10 s at most.
+- Only the Rust client's `deliver` sends copies, and not for a batch that waits until it is searchable. The Python client still waits out a hung disk, for 4 s, or 45 s at its last gateway.
 - Two bad machines of three still slow every write.
 - **None of this was timed on real machines.** SIGSTOP stops all of a process's threads at once, and a host takes cores one by one.

@@ -113,13 +113,13 @@ No checked answer broke a promise in any run. Among 284 answers against brute fo
 **What stands in the way is the two stages.** They are 6.7 ms of a shard's 7.5, and neither moved on these processors, although loops on Zen 3 showed gains of 13-30%. At the highest rate the cores are now full, so coordination has under a tenth left to give.
 The keyword sweep [waits for memory](keyword-coarse-cells.md), and connectors are untouched. 6,000 a second with the usual slack needs about 5.2 ms on the shards. A profile-guided build, which these runs lacked, has given 0.7.
 
-**Short steps flattered it again.** [Thirty minutes at 3,800 a second](../docs/performance.md#the-full-workload-on-64-cores) missed 1.5%, and every shed search that named a partition named the slower one. In the steady state a search cost 8.9 ms and a write 114 µs, and keyword merges 21 µs of that.
+**Short steps flattered it again.** Thirty minutes at 3,800 a second missed 1.5%, and every shed search that named a partition named the slower one. In the steady state a search cost 8.9 ms and a write 114 µs, and keyword merges 21 µs of that.
 Writes took over a second in 48 windows. In the first minute the host took 62% of one log node's cores and about 30% of the others', and ordering a batch took 250 ms in place of 55. We did not trace the later windows.
 A run that counts needs log nodes that the host leaves alone, and a lower rate: try 3,200. Nothing moves a leader off a slow machine, as far as these runs show.
 
 ## The brief's rate
 
-Midway's cluster got six more shards, which filled from their peers in about two minutes, and three gateways on machines of their own. Its 136 cores ran 6,000 searches/s for 30 minutes. [The manual](../docs/performance.md#6000-searches-a-second) has the figures.
+Midway's cluster got six more shards, which filled from their peers in about two minutes, and three gateways on machines of their own. Its 136 cores ran 6,000 searches/s for 30 minutes. It had a p99 of 113 ms and missed 4,427 of 10.8 million searches, and its writes were searchable in 1.4-1.8 s.
 
 The three reasons for which 0.5.0's run did not count are gone: no put was refused, the overlap was 0.986, and clocks 169 ms apart raised no false flag.
 A fourth took their place. In 23 of the 180 windows, a write's p99 until searchable was over a second, although the best replicas lagged by under 0.25 s. Single shards waited for their disks for up to 6% of their cores' time.
@@ -176,3 +176,4 @@ The limit was counted on Zen 4. **The keyword stage stands in the way:** it is o
 - Two of the three runs beside 0.5.0 had top-ten overlaps of 0.94 and 0.93, from about 70 hits each, where 0.5.0 had 1.0. [A large sample](dense-opening.md) shows no difference.
 
 An earlier run on Zen 4, at 2,400 a second, missed nothing for a killed or an emptied shard, and 9% for a slow one. That began the work on slow replicas.
+On 2.4 million documents and Zen 3, a search had cost 0.81 of 0.5.0's CPU and a write 0.83, in three alternating runs each.
