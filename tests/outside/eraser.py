@@ -8,6 +8,7 @@ from corpus import INDEXES, Json, number
 from run import Run, numbers
 
 READ_IDS = 1000
+LAND_WITHIN = 100
 # More commits than an index makes between two that the writers are told of.
 JUMP = 100_000
 
@@ -25,7 +26,7 @@ class Eraser:
         run, traced = self.run, None
         with run.lock:
             since, known = numbers(run.saved), {index: dict(run.newest[index]) for index in INDEXES}
-        record = run.insist("erase", "POST", "/v1/erasures", None)
+        record = self.begin()
         while record["status"] == 200:
             erasure = record["answer"]
             if erasure["phase"] != "deleting" and erasure["number"] != traced:
@@ -36,6 +37,17 @@ class Eraser:
                 return
             time.sleep(0.5)
             record = run.insist("erasure", "GET", "/v1/erasures/latest", None)
+
+    def begin(self) -> Json:
+        """An erasure that would end a hold needs `land_within`, and so each attempt needs a new session."""
+        run = self.run
+        while True:
+            commit = run.stamp("keyword").get("stamp", 0)
+            bound = {"session": f"{commit}.0.0", "land_within": LAND_WITHIN}
+            record = run.client.call("erase", "POST", "/v1/erasures", bound)
+            if record["status"] == 200 or time.monotonic() > run.give_up:
+                return record
+            time.sleep(0.2)
 
     def suspects(self, known: dict[int, tuple[int, int]]) -> list[int]:
         """The documents of which an index may have held a sealed revision, given its last put and delete."""

@@ -179,8 +179,11 @@ class Ordeal(Cluster):
             time.sleep(STATUS_SECONDS)
 
     def renew_logs(self) -> None:
-        """Each log node gets an empty disk in turn, while the shards are down and can take no batches."""
-        for node in self.having("shard"):
+        """Each log node gets an empty disk in turn, while other partitions' batches are only in the log.
+
+        One shard stays up, since an emptied node does not join while all are down.
+        """
+        for node in self.having("shard")[1:]:
             node.kill()
         time.sleep(2)
         for node in self.having("log"):
