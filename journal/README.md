@@ -242,6 +242,8 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 
 ## What was checked
 
+- [The outside check of 0.6.0](outside-check-of-0.6.0.md)
+- [New seeds of 0.6.0](seeds-of-0.6.0.md)
 - [What has been checked of 0.6.0](checks-of-0.6.0.md)
 - [A second look at CI and at the speed work](outside-checks-of-the-speed-work.md)
 - [Testing walls, smaller files, scouts and the new ways of feeding](testing-walls-and-smaller-files.md)
