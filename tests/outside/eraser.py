@@ -40,11 +40,11 @@ class Eraser:
 
     def begin(self) -> Json:
         """An erasure that would end a hold needs `land_within`, and so each attempt needs a new session."""
-        run = self.run
+        run, batch = self.run, next(self.run.serial)
         while True:
             commit = run.stamp("keyword").get("stamp", 0)
             bound = {"session": f"{commit}.0.0", "land_within": LAND_WITHIN}
-            record = run.client.call("erase", "POST", "/v1/erasures", bound)
+            record = run.client.call("erase", "POST", "/v1/erasures", bound, batch=batch)
             if record["status"] == 200 or time.monotonic() > run.give_up:
                 return record
             time.sleep(0.2)
