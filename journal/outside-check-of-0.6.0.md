@@ -5,7 +5,7 @@ The runs had new seeds, and used the release build of 69ab947d. Those marked *la
 The upgrades went to a quicker build of 69ab947d with the next level.
 All nodes were processes on one machine, whose 32 cores other work kept at a load of 25 to 750. So no time here is a measurement.
 
-**No acknowledged write was lost, and nothing sealed, withheld or walled was shown. One wrong answer was found,** and three smaller faults. [The flags](#every-flag) has them.
+**No acknowledged write was lost, and nothing sealed, withheld or walled was shown. One wrong answer was found,** and two smaller faults. On the crowded machine, a zone's loss also paused service for too long. [The flags](#every-flag) has them.
 
 ## The promises
 
@@ -88,7 +88,7 @@ B's first three records had 554 calls that made rules, 494 settlements, 2,339 co
 
 | Flags | What | Verdict |
 | --- | --- | --- |
-| 1 in B | While an admin changed the roles of fields under a starved leader, one answer counted by the new roles and ranked by the old. Other searches of that commit differed too | **A wrong answer, against promise 8.** A gateway took the roles from a barrier that was older than the newest commit which it had seen. A script with three starved log nodes showed it again in 30 s. c45a70c7 fixes it |
+| 1 in B | While an admin changed the roles of fields under a starved leader, one answer counted by the new roles and ranked by the old. Other searches of that commit differed too | **A wrong answer, against promise 8.** A gateway took the roles from a barrier that was older than the newest commit which it had seen. A script with three starved log nodes showed it once more. c45a70c7 [mends that cause](#after-the-last-fix) |
 | 73 in `split` | The staleness of commits that were 3-12 minutes old was overstated by 1.0-1.14 s, and once by 2.6 s. All nodes had restarted on the crowded machine | **Past the documented second,** in the safe direction. Not traced |
 | 1 in `slow` | Just after all nodes restarted, a late copy of a released text was listed in `withheld` as well as `unchecked`. It stayed shown | **A needless notice.** api.md says only that such a put may be missing from that list |
 | 2 in `zones`, and its first run | Service paused for 21 and 25 s when a zone was lost, against a limit of 10. In the first run a dead voter still had its vote after 120 s | **Failed on the crowded machine.** Ticks took up to 2.9 s, and all traffic between nodes passes through one Python process. That is the likely cause, and is not proved. With the machine quieter, and another seed, the same three kinds of loss paused service for 1.6-1.8 s, and the vote was handed over |
@@ -97,6 +97,13 @@ B's first three records had 554 calls that made rules, 494 settlements, 2,339 co
 | 62 in B | A walled read gave the vectors of a revision whose text had been replaced | The judge's, in a check that was added after the rehearsal. Each revision passed the wall, as did the newest text. With the check mended, 5,381 such entries pass |
 
 The two faults of the driver show that `disks` and `zones` had not been run since those rules came in.
+The mended driver has since been through one erasure, with no flag. It has not yet made a second.
+
+## After the last fix
+
+The release build of c45a70c7 got two short records, with starved leaders, kills, pauses, cuts, and old and empty disks. A made 564,491 checks under 8 faults, and B 517,624 under 9. Neither raised a flag.
+The script for the roles passed 6 times of 6 on it. **That proves little:** it also passed 3 times of 3 on the build before the fix, and has shown the bug in only one run of four.
+The reviewers' scripts and the upgrades were not run again.
 
 ## The reviewers' scripts
 
