@@ -85,11 +85,13 @@ One false alarm: a correction that changes only fields is a patch, so its old ve
 
 ## Not done
 
-- 1,000 seeds of `stories` and of `rules` on one build; the tests on two cores; CI beside busy loops.
-- The reviewers' scripts and new seeds on anything after e3c5fdd2. [There](outside-checks-of-the-speed-work.md), 100 `upgrades` seeds passed.
+The last [outside check](outside-check-of-0.6.0.md) and [seeds](seeds-of-0.6.0.md) have their own entries. The demo ran from a fresh clone, a package and a git URL.
+
+- 1,000 seeds of `stories` and of `rules` on one build; the tests on two cores.
+- CI beside 32 busy loops. It passed once beside other work, at a load of up to 750.
+- The migration of a shard of ten million, and a comparison with Qdrant.
 - A second reader for the split's emptied child. A tester for the last fixes to the audit log of deletes, and to endless merges.
 - Fair shares on quiet cores: beside dear searches, a light key was refused 17 times of 71 in one run.
-- Scouts against 0.5.0 on a large partition, and their latency.
 - On real processes: the 413 for a large batch of new words, which ended one shard in two runs before it, and the disk's smaller reserve at the full rate.
 - The cost of the fence and of import's tree, on a quiet machine.
 
@@ -97,6 +99,7 @@ One false alarm: a correction that changes only fields is a patch, so its old ve
 
 [Earlier ones](leads-of-0.5.0.md), and [those that have been followed](leads-of-0.6.0.md), have their own entries.
 
+- `check_open_through`, in the gateway's holds, has the comparison that [gave a commit two sets of roles](outside-check-of-0.6.0.md). So a hold that is placed just as the cluster closes may be on a commit from the closure. That is from reading.
 - A quick run of `rules` seeds ended once with no output at a load of 500, and passed when run again to see why. The test now prints how the program ended.
 - A plain search doubled in cost after 900,000 redactions.
 - At 40 partitions, shards' fetching took 1.5-2.3 times as long as 0.5.0's, on a crowded machine.

@@ -172,8 +172,11 @@ The limit was counted on Zen 4. **The keyword stage stands in the way:** it is o
 - **The benchmark's plain words can be a citation.** Its check of short lists then flags a right answer, and it does so while it runs, so the record can't be judged again. Queries should leave out such words. We changed no checker to make a run count.
 - The zone was lost on a fixed schedule, before the emptied shard had filled. So that case is a double fault, and only its last minute is the zone alone.
 - The mass seal followed the dump on one cluster, and says more of the dump. Why searches near 300,000 near-duplicates are so dear is not traced. In 0.4.0, at a lower rate, 0.3% were shed.
+- Two of the mass seal's windows had a dense recall of 0.66, which looks like two searches that each lost nearly their whole list. Ties among the near-duplicates may explain it. We had no time to look.
 - The flood's usual key needed a larger share, as the manual says. Drift never began, for an option that we gave twice.
 - Two of the three runs beside 0.5.0 had top-ten overlaps of 0.94 and 0.93, from about 70 hits each, where 0.5.0 had 1.0. [A large sample](dense-opening.md) shows no difference.
+
+All of these, with the 400 million, used 841 core-hours. The two clusters of 64 cores took about 165, of which a third went to the hard cases.
 
 An earlier run on Zen 4, at 2,400 a second, missed nothing for a killed or an emptied shard, and 9% for a slow one. That began the work on slow replicas.
 On 2.4 million documents and Zen 3, a search had cost 0.81 of 0.5.0's CPU and a write 0.83, in three alternating runs each.
