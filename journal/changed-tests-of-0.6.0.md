@@ -309,3 +309,6 @@ Another model, which wrote none of Tidemark, read every changed line of the test
 
 The 21 new ones that remain at 02e42ff4 were read, and the eight simulated ones were run, with that of the dear overload. Each fails at an assertion with its own message, and a failure of its set-up has another.
 The one for an erasure shows only a likely cause. It depends on the kernel's priorities, so it would not fail where those have no effect. That for a bulk load is a guess at the stall that was seen.
+
+The outside checker's own last changes had one reader. Counting a batch at its earliest acknowledgement is stricter, and the erasure's `land_within` mends the driver. `renew_logs` is weaker, since one shard now stays up, but the fence
+refuses its old form. The walled analysts' mixed commits were not read.

@@ -1,7 +1,7 @@
 # New seeds of 0.6.0
 
-The aim was 3,000 new [seeds](../docs/testing.md#the-simulation) with no excused failure. **2,208 ran, and two failed**, both from one stall that is now fixed.
-None showed a loss or a wrong answer. The rest did not run for lack of time: they had a low priority beside CI, and gave way to the fix for 17 minutes.
+The aim was 3,000 new [seeds](../docs/testing.md#the-simulation) with no excused failure. **3,000 ran on two builds, and three failed.** Two were one stall, which is now fixed. The third is open.
+None showed a loss or a wrong answer.
 
 ## On 1cc6d848
 
@@ -41,3 +41,10 @@ These ran on 26feb39b plus the fix, in a development build.
 | [The new scenario](../crates/tools/sim/tests/sim/emptied_leader.rs) | Passes, and without the fix fails with the seeds' message |
 
 No seed of `stories`, `upgrades`, `splits`, `erasure` or the plain load has run with the fix.
+
+## On c32ed15f
+
+That has the fix. 792 more seeds ran: 280 of `rules` from 710000, 272 of `stories` from 711000, 120 of `upgrades` from 712000, and 30 each of the plain load, `mishaps`, `splits` and `erasure`, from 713000, 714000, 715000 and 716000.
+
+**`stories` 711052 failed, in the same words.** One of five voters came back emptied after 42 s, during which the other voters had no leader. Two of the three shards had moved to new addresses, and the third then crashed.
+The voter rejoined three Raft groups, but was never let in: "this node joins once every voter or any one shard has answered the leader". We did not trace why no shard did, and it has no scenario yet.
