@@ -107,10 +107,15 @@ impl Loader {
     /// Saves the ops in as many batches as it takes. They keep the write's own stamp, if it is below the loader's.
     /// The write must have no watermark, since its first part would claim the rest.
     pub async fn load(&self, index: Index, mut write: WriteRequest) -> Result<Loaded, Error> {
-        assert!(write.complete_through.is_none(), "a write with a watermark can't be split");
         let take = async || self.next_commit(index).await.map(|session| session.0[index]);
         self.stamps[index].get_or_try_init(take).await?;
         write.stamp = self.stamp(index).into_iter().chain(write.stamp).min();
+        self.load_as_stamped(index, write).await
+    }
+
+    /// The same with the write's own stamp, even if that is above the loader's.
+    pub async fn load_as_stamped(&self, index: Index, mut write: WriteRequest) -> Result<Loaded, Error> {
+        assert!(write.complete_through.is_none(), "a write with a watermark can't be split");
         write.land_within = Some(LAND_WITHIN);
         // Parts share a stamp, so the ops of one id keep their order only within a part.
         write.ops.sort_by(|one, other| one.id.cmp(&other.id));

@@ -1,6 +1,6 @@
 //! The second pass: reads the filings again, gives them the vectors that they lack, and cuts them into batches.
 
-use std::{collections::HashSet, mem, sync::Arc};
+use std::{collections::HashMap, mem, sync::Arc};
 
 use rayon::prelude::*;
 use tidemark_client::api::{Op, Tokens, Vector};
@@ -23,7 +23,8 @@ pub struct Batch {
     pub filings: u64,
     /// Of the input, before any vectors were added.
     pub input_bytes: u64,
-    pub keys: HashSet<DocKey>,
+    /// Where each id stands in the input, for its last put to each index.
+    pub places: HashMap<DocKey, PerIndex<Option<Place>>>,
     pub ops: PerIndex<Vec<Op>>,
     /// The places among `ops` of the zeros that stand in for vectors.
     pub blanks: PerIndex<Vec<usize>>,
@@ -38,7 +39,7 @@ impl Batch {
             from,
             filings: 0,
             input_bytes: 0,
-            keys: HashSet::new(),
+            places: HashMap::new(),
             ops: PerIndex::default(),
             blanks: PerIndex::default(),
             compared: Vec::new(),
@@ -67,7 +68,9 @@ impl Batch {
         filing.vector.take_if(|_| is_replaced.dense);
         filing.tokens.take_if(|_| is_replaced.token);
         self.bytes += filing.bytes();
+        let places = self.places.entry(DocKey::of(&filing.id)).or_default();
         for index in Index::ALL.into_iter().filter(|&index| filing.has_content_for(index)) {
+            places[index] = Some(filing.place.clone());
             if input.redact {
                 self.ops[index].push(Op::delete(&filing.id, Revision(filing.revision.0 - 1)));
             }
@@ -79,7 +82,6 @@ impl Batch {
             self.compared.push(filing.id.clone());
         }
         let Filing { id, revision, text, fields, vector, tokens, .. } = filing;
-        self.keys.insert(DocKey::of(&id));
         self.ops.dense.extend(vector.map(|vector| Op::put_vector(&id, revision, vector.0)));
         self.ops.token.extend(tokens.map(|tokens| Op::put_tokens(&id, revision, tokens)));
         self.ops.keyword.extend(text.map(|text| Op::put_text(id, revision, text, fields)));

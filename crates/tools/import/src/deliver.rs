@@ -1,7 +1,7 @@
 //! Writes the batches, several at a time, and moves the bookmark behind them.
 
 use std::{
-    collections::{BTreeSet, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     mem,
     path::{Path, PathBuf},
     sync::Arc,
@@ -23,7 +23,7 @@ use tidemark_core::{Commit, DocKey, Index, PerIndex};
 use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
-    Encode, Error, Input, Place, Survey,
+    Encode, Error, Input, StreamStamps, Survey,
     batch::{Batch, Batcher},
     blanks,
     bookmark::Bookmark,
@@ -42,6 +42,8 @@ pub struct Import {
     pub status: Status,
     /// The newest commits from before any of the input was read.
     pub began_after: PerIndex<Commit>,
+    /// For a part of a stream, whose earlier parts may have put the same revisions.
+    pub stream: Option<Arc<StreamStamps>>,
     pub input: Input,
     pub survey: Survey,
     /// For the filings that have text and lack vectors.
@@ -55,6 +57,8 @@ pub struct Import {
     pub patience: Duration,
     /// Counts the input's bytes.
     pub progress: ProgressBar,
+    /// Is told of each filing that loses or is withheld, at once: the import may never end, or end in an error.
+    pub tell: fn(String),
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -202,10 +206,10 @@ impl Import {
             // A batch may read what the cluster holds under its ids, and must then find the earlier batches' puts.
             let may_go = |batch: &mut Batch| {
                 in_flight.len() < BATCHES_IN_FLIGHT
-                    && keys_in_flight.iter().all(|keys| keys.is_disjoint(&batch.keys))
+                    && keys_in_flight.iter().all(|keys| !batch.places.keys().any(|key| keys.contains(key)))
             };
-            if let Some(mut batch) = next.take_if(may_go) {
-                keys_in_flight.push_back(mem::take(&mut batch.keys));
+            if let Some(batch) = next.take_if(may_go) {
+                keys_in_flight.push_back(batch.places.keys().copied().collect());
                 in_flight.push_back(self.save(&loader, compared, uncovered, batch));
             }
             tokio::select! {
@@ -241,7 +245,7 @@ impl Import {
         mut batch: Batch,
     ) -> Result<Saved, Error> {
         let [texts, dense, token] = Index::ALL.map(|index| mem::take(&mut batch.ops[index]));
-        let from = &batch.from;
+        let (batch, from) = (&batch, &batch.from);
         let unread = |index, cause| Error::Unread { index, from: from.clone(), cause: Box::new(cause) };
         let read = async || {
             loader.read(Index::Keyword, &batch.compared).await.map_err(|cause| unread(Index::Keyword, cause))
@@ -258,11 +262,12 @@ impl Import {
                     blanks::drop_needless(loader, index, ops, &batch.blanks[index], self.input.redact).await;
                 let (mut ops, zeros) = kept.map_err(|cause| unread(index, cause))?;
                 ops.retain(|op| !uncovered.contains(&op.id) && !lost.contains(&op.id));
-                self.write(loader, index, ops, &zeros, from).await
+                self.write(loader, index, ops, &zeros, batch).await
             }))
             .await
         };
-        let save_texts = async |texts| self.write(loader, Index::Keyword, texts, &HashSet::new(), from).await;
+        let save_texts =
+            async |texts| self.write(loader, Index::Keyword, texts, &HashSet::new(), batch).await;
         let (mut parts, vectors) = if batch.compared.is_empty() {
             tokio::try_join!(save_texts(texts), save_vectors(&[]))?
         } else {
@@ -271,7 +276,7 @@ impl Import {
             // A put that yields has no stamp, so even an older import's would undo it. It only claims its place.
             let new = replacing_nothing(held, &texts);
             let claims = texts.iter().filter(|op| new.contains(&op.id)).cloned().collect();
-            self.write(loader, Index::Keyword, claims, &new, from).await?;
+            self.write(loader, Index::Keyword, claims, &new, batch).await?;
             let mut lost = if new.is_empty() { Vec::new() } else { compared.changed(&read().await?) };
             let parts = save_texts(texts.into_iter().filter(|op| !lost.contains(&op.id)).collect()).await?;
             lost.extend(compared.changed(&read().await?));
@@ -291,23 +296,64 @@ impl Import {
         index: Index,
         ops: Vec<Op>,
         yielding: &HashSet<String>,
-        from: &Place,
+        batch: &Batch,
     ) -> Result<Vec<(Index, u64, Loaded)>, Error> {
-        let (yielding, plain): (Vec<_>, _) = ops.into_iter().partition(|op| yielding.contains(&op.id));
-        let parts = [(true, yielding), (false, plain)].into_iter().filter(|(_, ops)| !ops.is_empty());
-        let writes = parts.map(async |(only_if_newer, ops)| {
-            let (loader, count) =
-                (loader.clone(), ops.iter().filter(|op| op.op == OpKind::Put).count() as u64);
+        let version = |op: &Op| (DocKey::of(&op.id), op.revision);
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
+        for op in ops {
+            let only_if_newer = yielding.contains(&op.id);
+            let stream = self.stream.as_ref().filter(|_| !only_if_newer);
+            let raised = stream.and_then(|stream| stream.next(index, version(&op)));
+            parts.entry((only_if_newer, raised)).or_default().push(op);
+        }
+        let writes = parts.into_iter().map(async |((only_if_newer, stamp), ops)| {
+            let puts = Vec::from_iter(ops.iter().filter(|op| op.op == OpKind::Put).map(version));
             let (wait, models) = (Some(Wait::Searchable), self.made_by.clone());
-            let write = WriteRequest { wait, models, only_if_newer, ..ops.into() };
+            let write = WriteRequest { wait, models, only_if_newer, stamp, ..ops.into() };
             // In a task of its own, so that several batches are turned into JSON at once.
-            let loaded = tokio::spawn(async move { loader.load(index, write).await }).await;
-            match loaded.expect("a write does not panic") {
-                Ok(loaded) => Ok((index, count, loaded)),
-                Err(cause) => Err(Error::Unsaved { index, from: from.clone(), cause: cause.into() }),
+            let own_loader = loader.clone();
+            let loaded = tokio::spawn(async move {
+                match stamp {
+                    Some(_) => own_loader.load_as_stamped(index, write).await,
+                    None => own_loader.load(index, write).await,
+                }
+            });
+            let unsaved = |cause| Error::Unsaved { index, from: batch.from.clone(), cause: Box::new(cause) };
+            let loaded = loaded.await.expect("a write does not panic").map_err(unsaved)?;
+            if let Some(stream) = self.stream.as_ref().filter(|_| !only_if_newer) {
+                let beaten: HashSet<_> = loaded.superseded.iter().map(|id| DocKey::of(id)).collect();
+                let won = puts.iter().copied().filter(|(key, _)| !beaten.contains(key));
+                stream.note_won(index, won, stamp.or(loader.stamp(index)).expect("it has loaded"));
             }
+            self.name_losers(index, &loaded, batch);
+            Ok((index, puts.len() as u64, loaded))
         });
         try_join_all(writes).await
+    }
+
+    fn name_losers(&self, index: Index, loaded: &Loaded, batch: &Batch) {
+        let mut fates = BTreeMap::new();
+        // A file that is imported again may have any number of these, and its report counts them.
+        for id in loaded.superseded.iter().filter(|_| self.input.piped.is_some()) {
+            fates.insert(
+                id,
+                format!("is not taken: that revision is sealed, or the {index} index has a higher one"),
+            );
+        }
+        for id in &loaded.lost {
+            fates.insert(
+                id,
+                format!("lost to another writer's put in the {index} index, and is not saved there"),
+            );
+        }
+        for put in &loaded.withheld {
+            fates.insert(&put.id, "is saved, but withheld until an admin decides".into());
+        }
+        for (id, fate) in fates {
+            let place = batch.places.get(&DocKey::of(id)).and_then(|places| places[index].as_ref());
+            let remark = place.unwrap_or(&batch.from).bad(format_args!("{id:?} {fate}"));
+            self.progress.suspend(|| (self.tell)(remark.to_string()));
+        }
     }
 }
 

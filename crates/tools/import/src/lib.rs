@@ -19,6 +19,7 @@ mod picking;
 mod repeats;
 mod resume;
 mod source;
+mod stream;
 mod survey;
 mod value;
 
@@ -28,4 +29,5 @@ pub use error::{BadInput, Error, Place};
 pub use filing::Filing;
 pub use options::{Format, Input};
 pub use source::{Parts, file_being_decoded};
+pub use stream::StreamStamps;
 pub use survey::Survey;

@@ -5,7 +5,10 @@ use std::{
     env,
     io::{self, BufWriter, Write},
     mem, panic, process,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -18,12 +21,16 @@ use tidemark_client::{
 };
 use tidemark_core::{Commit, Index, PerIndex};
 use tidemark_import::{
-    BadInput, Encode, Import, Input, Outcome, Parts, Survey, documents::Documents, file_being_decoded,
+    BadInput, Encode, Import, Input, Outcome, Parts, StreamStamps, Survey, documents::Documents,
+    file_being_decoded,
 };
-use tokio::{runtime::Handle, sync::SetOnce, task::block_in_place};
+use tokio::task::block_in_place;
 
 use super::output::{Format, count, note, table, unless_reader_has_gone};
-use crate::models::{self, ModelFolders};
+use crate::{
+    cluster::interrupted,
+    models::{self, ModelFolders},
+};
 
 pub const NO_VECTORS_ADVICE: &str = "\
 A filing is searchable only once all three indexes hold it. Unless other writers are sending its vectors:
@@ -110,7 +117,10 @@ pub async fn run(mut args: Args) -> Result<()> {
             "standard input must be JSON Lines"
         );
     }
-    let mut run = Run { started: Instant::now(), target: None, encode: None, report: Report::default() };
+    // A redaction never replaces other content of its own revision.
+    let stream = (is_stream && !args.input.redact).then(Arc::default);
+    let mut run =
+        Run { started: Instant::now(), target: None, stream, encode: None, report: Report::default() };
     if !args.dry_run {
         run.target = Some(Target::reach(&args).await?);
     }
@@ -163,15 +173,8 @@ impl Target {
     }
 }
 
-/// Asks at once for the newest commits. It asks only once, and takes older ones or none rather than later ones.
-fn commits_now(runtime: &Handle, client: Client) -> Arc<SetOnce<PerIndex<Commit>>> {
-    let commits = Arc::new(SetOnce::new());
-    let answer = commits.clone();
-    runtime.spawn(async move {
-        let status = client.status().await;
-        let _ = answer.set(status.map(|status| status.indexes.map(|it| it.saved_commit)).unwrap_or_default());
-    });
-    commits
+fn saved_so_far(lines: u64) -> String {
+    format!("the input is saved through line {lines}, apart from any lines that are named above")
 }
 
 /// What the parts of a stream share.
@@ -179,32 +182,47 @@ struct Run {
     started: Instant,
     /// A dry run has none.
     target: Option<Target>,
+    stream: Option<Arc<StreamStamps>>,
     encode: Option<Encode>,
     report: Report,
 }
 
 impl Run {
     async fn stream(&mut self, args: &Args) -> Result<()> {
-        let (runtime, client) = (Handle::current(), self.target.as_ref().map(|it| it.client.clone()));
-        let mark = move || client.clone().map(|client| commits_now(&runtime, client));
-        let (mut parts, mut is_empty) = (Parts::of(io::stdin(), mark), true);
-        while let Some((part, at_first_line)) =
-            block_in_place(|| parts.next_part()).context("standard input can't be read or kept")?
-        {
-            if let Some((target, commits)) = self.target.as_mut().zip(at_first_line) {
-                target.began_after = target.began_after.merge(*commits.wait().await);
-            }
-            let saved = Some(part.lines_before).filter(|_| part.follows_filings && !args.dry_run);
-            let input =
-                Input { files: vec!["standard input".into()], piped: Some(part), ..args.input.clone() };
-            self.import(args, input).await.map_err(|error| match saved {
-                Some(lines) => {
-                    error.context(format!("the input is saved through line {lines}. Of the next part"))
-                }
-                None => error,
-            })?;
-            is_empty = false;
+        let saved_lines = Arc::new(AtomicU64::new(0));
+        if !args.dry_run {
+            let (signalled, saved_lines) = (interrupted()?, saved_lines.clone());
+            tokio::spawn(async move {
+                signalled.await;
+                note(match saved_lines.load(Relaxed) {
+                    0 => "tidemark: interrupted before any line was known to be saved".into(),
+                    lines => {
+                        format!("tidemark: interrupted; {}. Later lines may be too", saved_so_far(lines))
+                    }
+                });
+                process::exit(130);
+            });
         }
+        let (mut parts, mut is_empty) = (Parts::of(io::stdin()), true);
+        let import_parts = async {
+            while let Some(part) =
+                block_in_place(|| parts.next_part()).context("standard input can't be read or kept")?
+            {
+                let last_line = part.last_line;
+                let input =
+                    Input { files: vec!["standard input".into()], piped: Some(part), ..args.input.clone() };
+                self.import(args, input).await?;
+                saved_lines.store(last_line, Relaxed);
+                is_empty = false;
+            }
+            anyhow::Ok(())
+        };
+        import_parts.await.map_err(|error| match saved_lines.load(Relaxed) {
+            lines @ 1.. if !args.dry_run => {
+                error.context(format!("{}. Of the next part", saved_so_far(lines)))
+            }
+            _ => error,
+        })?;
         ensure!(!is_empty, tidemark_import::Error::Empty);
         Ok(())
     }
@@ -241,6 +259,7 @@ impl Run {
             client: client.clone(),
             status: status.clone(),
             began_after: *began_after,
+            stream: self.stream.clone(),
             input,
             survey: survey.clone(),
             encode,
@@ -251,12 +270,9 @@ impl Run {
             history: models::cache("import-history"),
             patience: args.patience,
             progress,
+            tell: note,
         };
         let outcome = import.run().await?;
-        // The next part must beat this one, even if no commit came between their first lines.
-        for index in Index::ALL.into_iter().filter(|&index| outcome.written[index] > 0) {
-            began_after[index] = began_after[index].next();
-        }
 
         let (seconds, warnings) = (self.started.elapsed().as_secs_f64(), survey.warnings.clone());
         let mut report = Report { filings: survey.filings, outcome, seconds, warnings, ..Report::default() };

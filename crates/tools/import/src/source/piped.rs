@@ -30,6 +30,7 @@ pub struct Part {
     file: Arc<File>,
     bytes: u64,
     pub lines_before: u64,
+    pub last_line: u64,
     /// Whether an earlier part had any filings.
     pub follows_filings: bool,
 }
@@ -49,30 +50,24 @@ impl Read for FromStart {
     }
 }
 
-pub struct Parts<Mark> {
-    chunks: mpsc::Receiver<io::Result<(Vec<u8>, Mark)>>,
+pub struct Parts {
+    chunks: mpsc::Receiver<io::Result<Vec<u8>>>,
     /// The start of the next line.
     unended: Vec<u8>,
     lines: u64,
     has_filings: bool,
-    last_mark: Option<Mark>,
 }
 
-impl<Mark: Clone + Send + 'static> Parts<Mark> {
-    /// `mark` is called as bytes arrive, also while an earlier part is imported. Those that closely follow share its result.
-    pub fn of(mut stream: impl Read + Send + 'static, mark: impl Fn() -> Mark + Send + 'static) -> Self {
+impl Parts {
+    pub fn of(mut stream: impl Read + Send + 'static) -> Self {
         let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
         std::thread::spawn(move || {
-            let (mut buffer, mut last) = (vec![0; CHUNK_BYTES], None::<(Instant, Mark)>);
-            let mut mark = || {
-                last.take_if(|(made, _)| made.elapsed() >= PAUSE);
-                last.get_or_insert_with(|| (Instant::now(), mark())).1.clone()
-            };
+            let mut buffer = vec![0; CHUNK_BYTES];
             loop {
                 let read = match stream.read(&mut buffer) {
                     Ok(0) => return,
                     Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                    read => read.map(|bytes| (buffer[..bytes].to_vec(), mark())),
+                    read => read.map(|bytes| buffer[..bytes].to_vec()),
                 };
                 let has_failed = read.is_err();
                 if sender.send(read).is_err() || has_failed {
@@ -80,13 +75,13 @@ impl<Mark: Clone + Send + 'static> Parts<Mark> {
                 }
             }
         });
-        Self { chunks, unended: Vec::new(), lines: 0, has_filings: false, last_mark: None }
+        Self { chunks, unended: Vec::new(), lines: 0, has_filings: false }
     }
 
-    /// Waits for the next part that is not blank. It comes with the mark of its first line.
-    pub fn next_part(&mut self) -> io::Result<Option<(Part, Mark)>> {
+    /// Waits for the next part that is not blank.
+    pub fn next_part(&mut self) -> io::Result<Option<Part>> {
         let (mut file, mut bytes, lines_before) = (tempfile::tempfile()?, 0, self.lines);
-        let (mut began, mut first_mark) = (None::<Instant>, None);
+        let mut began = None::<Instant>;
         loop {
             let chunk = match began {
                 Some(_) => self.chunks.recv_timeout(PAUSE),
@@ -94,9 +89,7 @@ impl<Mark: Clone + Send + 'static> Parts<Mark> {
             };
             let has_ended = matches!(chunk, Err(mpsc::RecvTimeoutError::Disconnected));
             let is_paused = chunk.is_err();
-            let (chunk, mark) = chunk.ok().transpose()?.unzip();
-            let chunk = chunk.unwrap_or_default();
-            self.last_mark = mark.or(self.last_mark.take());
+            let chunk = chunk.ok().transpose()?.unwrap_or_default();
             let last_end =
                 chunk.iter().rposition(|&byte| byte == b'\n').map(|at| self.unended.len() + at + 1);
             self.unended.extend(chunk);
@@ -108,12 +101,12 @@ impl<Mark: Clone + Send + 'static> Parts<Mark> {
                 last_end.unwrap_or(usize::from(is_endless) * self.unended.len())
             };
             let lines = &self.unended[..whole];
+            let ends_line = lines.last().is_none_or(|&byte| byte == b'\n');
             file.write_all(lines)?;
             bytes += whole as u64;
             self.lines += lines.iter().filter(|&&byte| byte == b'\n').count() as u64;
             if !lines.trim_ascii().is_empty() {
                 began.get_or_insert_with(Instant::now);
-                first_mark = first_mark.or_else(|| self.last_mark.clone());
             }
             self.unended.drain(..whole);
 
@@ -124,8 +117,14 @@ impl<Mark: Clone + Send + 'static> Parts<Mark> {
                 && (is_paused || is_trickle || bytes >= MAX_PART_BYTES || (is_endless && last_end.is_none()))
             {
                 let follows_filings = std::mem::replace(&mut self.has_filings, true);
-                let part = Part { file: Arc::new(file), bytes, lines_before, follows_filings };
-                return Ok(Some((part, first_mark.expect("a line came in a chunk"))));
+                let last_line = self.lines + u64::from(has_ended && !ends_line);
+                return Ok(Some(Part {
+                    file: Arc::new(file),
+                    bytes,
+                    lines_before,
+                    last_line,
+                    follows_filings,
+                }));
             } else if has_ended {
                 return Ok(None);
             }

@@ -2,7 +2,11 @@
 
 use std::{process::Stdio, time::Duration};
 
-use tokio::{io::AsyncWriteExt, time::timeout};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
+    process::{Child, ChildStderr, Command},
+    time::timeout,
+};
 
 use super::*;
 use crate::feeding::typeset::{self, Page, pdf};
@@ -111,45 +115,72 @@ async fn a_correction_that_is_made_while_the_input_is_checked_stays() {
     }
 }
 
-#[tokio::test]
-async fn a_correction_that_is_made_while_a_piped_line_waits_stays() {
-    let (cluster, desk) = (Cluster::start().await, Desk::new());
-    let (sender, mut statuses) = tokio::sync::mpsc::unbounded_channel();
-    let proxy = with_statuses(&cluster, 0, move |_| {
-        let _ = sender.send(());
-        async {}
-    })
-    .await;
-    let mut import = desk.command(&proxy, "import -");
-    let mut import =
-        import.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut pipe = import.stdin.take().unwrap();
-    statuses.recv().await;
-    cluster.correct("keyword", json!([correction("early")])).await;
-    let lines = ["early", "a"].map(|id| format!("{}\n", json!({"id": id, "text": "draft"})));
-    pipe.write_all(lines.concat().as_bytes()).await.unwrap();
-    // Blank lines that come as fast as a file keep the part open.
-    let keep_open = async {
-        loop {
-            pipe.write_all(format!("{}\n", " ".repeat(64 << 10)).as_bytes()).await.unwrap();
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    let correct = async {
-        timeout(Duration::from_secs(30), statuses.recv()).await.expect("a line is dated as it arrives");
-        correct_later(&cluster, "a").await;
-    };
-    tokio::select! {
-        () = keep_open => {}
-        () = correct => {}
+/// A running `tidemark import -`.
+struct Stream {
+    import: Child,
+    said: Lines<BufReader<ChildStderr>>,
+    lines: u64,
+}
+
+impl Stream {
+    fn start(mut command: Command) -> Self {
+        let mut import =
+            command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        Self { said: BufReader::new(import.stderr.take().unwrap()).lines(), import, lines: 0 }
     }
-    drop(pipe);
-    let said = String::from_utf8(import.wait_with_output().await.unwrap().stderr).unwrap();
-    assert_eq!(
-        [text_of(&cluster, "early").await, text_of(&cluster, "a").await],
-        ["draft", "corrected"],
-        "{said}"
-    );
+
+    async fn send(&mut self, id: &str, text: &str) {
+        let line = format!("{}\n", json!({"id": id, "text": text}));
+        self.import.stdin.as_mut().unwrap().write_all(line.as_bytes()).await.unwrap();
+        self.lines += 1;
+    }
+
+    async fn save(&mut self, cluster: &Gateway, id: &str, text: &str) {
+        self.send(id, text).await;
+        eventually("the line is saved", async || (text_of(cluster, id).await == text).then_some(())).await;
+    }
+
+    async fn await_remark(&mut self, words: &str) {
+        let said = async { while !self.said.next_line().await.unwrap().expect(words).contains(words) {} };
+        timeout(Duration::from_secs(60), said).await.expect(words);
+    }
+
+    async fn lose(&mut self, id: &str) {
+        self.send(id, "draft").await;
+        self.await_remark(&format!("line {}: {id:?} lost", self.lines)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stream_replaces_its_own_lines_and_no_correction_and_names_each_loser_at_once() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    cluster.correct("keyword", json!([correction("own")])).await;
+    let mut stream = Stream::start(desk.command(&cluster, "import -"));
+    for text in ["first", "second", "third"] {
+        stream.save(&cluster, "own", text).await;
+    }
+    cluster.correct("keyword", json!([correction("own"), correction("unsent")])).await;
+    for id in ["unsent", "own", "own"] {
+        stream.lose(id).await;
+        assert_eq!(text_of(&cluster, id).await, "corrected");
+    }
+    stream.save(&cluster, "last", "draft").await;
+    let id = stream.import.id().unwrap().to_string();
+    assert!(Command::new("kill").args(["-TERM", &id]).status().await.unwrap().success());
+    stream.await_remark("interrupted; the input is saved through line").await;
+}
+
+#[tokio::test]
+async fn a_stream_whose_next_part_finds_no_room_says_how_far_it_is_saved() {
+    let (cluster, desk, room) = (Cluster::start().await, Desk::new(), tempfile::tempdir().unwrap());
+    let mut command = desk.command(&cluster, "import -");
+    command.env("TMPDIR", room.path());
+    let mut stream = Stream::start(command);
+    stream.save(&cluster, "a", "draft").await;
+    drop(room);
+    // The second part's file may have been made already. Otherwise the import may have ended.
+    let _ = stream.import.stdin.as_mut().unwrap().write_all(b"{\"id\": \"b\", \"text\": \"draft\"}\n").await;
+    stream.await_remark("the input is saved through line").await;
 }
 
 #[tokio::test]
