@@ -5,15 +5,17 @@ import json
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import httpx
 import pytest
 
 from tidemark import AsyncClient, Client, NotSaved, Put, TidemarkError, Unreachable
-from tidemark._stamps import Stamps
+from tidemark._stamps import Stamps, Start
 
 
 class Proxy(ThreadingHTTPServer):
@@ -259,7 +261,17 @@ def test_calls_that_begin_together_share_an_empty_write() -> None:
     assert stamps.pause_before_empty_write(given) == 0
     assert stamps.pause_before_empty_write(given) > 0
     stamps.note_saved(7, sent := time.monotonic())
-    assert (stamps.for_ops_given(given), stamps.for_ops_given(sent)) == (7, None)
+    assert (stamps.for_call(Start(sent - 0.001, 0)), stamps.for_call(Start(sent, 0))) == (7, None)
+
+
+@pytest.mark.parametrize(
+    ("sent", "answered", "stamp"), [(0.1, 3, 1000), (1, 2, 900), (0.1, 6, 700), (0.1, 60, 5)]
+)
+def test_a_late_stamp_is_set_back_by_the_commits_that_its_delay_can_hold(monkeypatch, sent, answered, stamp):
+    stamps = Stamps()
+    monkeypatch.setattr("tidemark._stamps.time", SimpleNamespace(monotonic=lambda: answered))
+    stamps.note_saved(1000, sent)
+    assert stamps.for_call(Start(0, 5)) == stamp
 
 
 def test_a_watermark_on_a_slow_link_is_given_more_commits_to_land_in(url: str, proxy: Proxy) -> None:
@@ -312,8 +324,11 @@ def test_a_call_that_waits_for_its_turn_undoes_no_correction_of_that_time(url: s
             first = asyncio.create_task(writer.write([Put("ahead", 1, text="x")]))
             await asyncio.to_thread(proxy.has_kept.wait)
             waiting = asyncio.create_task(writer.write([Put("waiting", 1, text="draft")]))
-            # It stands for an early batch of a long call.
-            await client.write("keyword", [])
+            known = client.session
+            with suppress(TimeoutError):
+                async with asyncio.timeout(10):
+                    while client.session == known:
+                        await asyncio.sleep(0.01)
             await other.write("keyword", [Put("waiting", 1, text="corrected")])
             proxy.hangs_up.set()
             await first
@@ -325,25 +340,76 @@ def test_a_call_that_waits_for_its_turn_undoes_no_correction_of_that_time(url: s
     assert held_text(url, "waiting") == "corrected"
 
 
+def test_a_thread_that_waits_for_its_turn_undoes_no_correction_of_that_time(url: str, proxy: Proxy) -> None:
+    proxy.hangs_up.clear()
+    with Client(proxy.url) as client, Client(url) as other, ThreadPoolExecutor() as pool:
+        writer, has_begun = client.writer("keyword"), threading.Event()
+
+        def draft() -> Iterator[Put]:
+            has_begun.set()
+            yield Put("waiting-thread", 1, text="draft")
+
+        pool.submit(writer.write, [Put("ahead", 1, text="x")])
+        proxy.has_kept.wait()
+        waiting = pool.submit(writer.write, draft())
+        has_begun.wait()
+        other.write("keyword", [Put("waiting-thread", 1, text="corrected")])
+        proxy.hangs_up.set()
+        assert isinstance(waiting.exception(), NotSaved)
+    assert held_text(url, "waiting-thread") == "corrected"
+
+
+def test_calls_that_share_a_stamp_replace_each_other_in_order_until_a_correction_comes_between(url):
+    async def run():
+        async with AsyncClient(url) as client, AsyncClient(url) as other:
+            writer = client.writer("keyword")
+            calls = [writer.write([Put("shared", 1, text=str(number))]) for number in range(6)]
+            await asyncio.gather(*calls[:4])
+            assert held_text(url, "shared") == "3"
+            await other.write("keyword", [Put("shared", 1, text="corrected")])
+            return await asyncio.gather(*calls[4:], return_exceptions=True)
+
+    assert [type(it) for it in asyncio.run(run())] == [NotSaved] * 2
+    assert held_text(url, "shared") == "corrected"
+
+
+@pytest.mark.parametrize("way", ["writer", "write", "async-writer", "async-write"])
+def test_no_call_undoes_a_correction_that_is_made_while_it_reads_its_ops(url: str, way: str) -> None:
+    def slow_source() -> Iterator[Put]:
+        yield Put(f"read-by-{way}", 1, text="draft")
+        with Client(url) as other:
+            other.write("keyword", [Put(f"read-by-{way}", 1, text="corrected")])
+        yield Put(f"read-last-by-{way}", 1, text="draft")
+
+    def call(client):
+        if way.endswith("writer"):
+            return client.writer("keyword").write(slow_source())
+        return client.write("keyword", slow_source())
+
+    async def call_async() -> None:
+        async with AsyncClient(url) as client:
+            await call(client)
+
+    with Client(url) as client, pytest.raises(NotSaved) if way.endswith("writer") else nullcontext():
+        asyncio.run(call_async()) if way.startswith("async") else call(client)
+    assert [held_text(url, f"{it}-by-{way}") for it in ("read", "read-last")] == ["corrected", "draft"]
+
+
+def test_a_call_whose_stamp_comes_after_an_outage_undoes_no_correction_of_that_time(url, proxy):
+    def draft() -> Iterator[Put]:
+        yield Put("after-outage", 1, text="draft")
+        with Client(url) as other:
+            other.write("keyword", [Put("after-outage", 1, text="corrected")])
+        proxy.is_down = False
+
+    proxy.kept, proxy.is_down = b"nothing more", True
+    with Client(proxy.url) as client, pytest.raises(NotSaved):
+        client.writer("keyword").write(draft())
+    assert held_text(url, "after-outage") == "corrected"
+
+
 # Only `pytest.fail` is expected, so a failed assertion still fails the test.
 open_bug = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue")
-
-
-@open_bug
-def test_a_writer_undoes_no_correction_that_is_made_while_it_reads_its_ops(url: str) -> None:
-    with Client(url) as client, Client(url) as other:
-
-        def slow_source() -> Iterator[Put]:
-            yield Put("being-read", 1, text="draft")
-            other.write("keyword", [Put("being-read", 1, text="corrected")])
-            assert held_text(url, "being-read") == "corrected"
-            yield Put("read-last", 1, text="draft")
-
-        with suppress(NotSaved):
-            client.writer("keyword").write(slow_source())
-    assert held_text(url, "read-last") == "draft"
-    if held_text(url, "being-read") != "corrected":
-        pytest.fail("the draft has undone its correction")
 
 
 @open_bug

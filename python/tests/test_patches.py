@@ -52,7 +52,7 @@ def test_a_retry_does_not_undo_a_patch_that_followed_its_first_attempt(url: str,
         assert fields(other, "retried") == {"status": "open"}
         other.patch([Patch("retried", 1, set={"status": "shut"})])
         proxy.hangs_up.set()
-        with pytest.raises(ApiError, match="needs_stamp"):
+        with pytest.raises(NotSaved, match="retried"):
             call.result()
         assert fields(other, "retried") == {"status": "shut"}
 

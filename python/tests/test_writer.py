@@ -198,6 +198,17 @@ def test_nor_does_a_refusal_of_a_second_attempt_at_the_same_gateway(gateway):
     assert (raised.value.status, len(gateway.seen)) == (503, 2)
 
 
+@pytest.mark.parametrize("way", ["writer", "patch"])
+def test_nor_does_a_refusal_of_a_retry(gateway, way):
+    gateway.script = [503, 400]
+    with pytest.raises(ApiError, match="may have been saved") as raised:
+        if way == "writer":
+            gateway.client.writer("keyword").write([put("a")])
+        else:
+            gateway.client.patch([tidemark.Patch("a", 1, set={"status": "closed"})])
+    assert (raised.value.status, raised.value.transient, len(gateway.seen)) == (503, False, 2)
+
+
 def test_a_key_is_trimmed_and_never_shown(gateway):
     url = f"http://127.0.0.1:{gateway.server_port}"
     with Client(url, key="secret\r\n") as client:

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from datetime import datetime
@@ -15,9 +16,10 @@ from ._calls import Call, Calls, P, T
 from ._connections import AsyncConnections, Outcome
 from ._delivery import Delivery
 from ._line import Place
-from ._requests import Op, Query
+from ._requests import Op, Query, is_in_memory
 from ._results import Page
 from ._session import Index
+from ._stamps import COMMIT_GAP_SECONDS
 
 
 def _awaited(
@@ -119,6 +121,9 @@ class AsyncWriter:
         place = None
         try:
             self._line.join(place := self._line.new_place(), ops)
+            # No stamp can be awaited before the ops are read here.
+            if not is_in_memory(ops) and time.monotonic() - place.start.time > COMMIT_GAP_SECONDS:
+                place.start = place.start._replace(is_late=True)
             self._delivery.check_watermark(complete_through)
             call = self._write(place, complete_through)
             place.is_open = partial(_may_yet_run, weakref.ref(call))
@@ -132,8 +137,18 @@ class AsyncWriter:
         return self._discard(place)
 
     async def _write(self, place: Place, complete_through: datetime | None) -> None:
-        async with self._turn:
-            await self._client._run(self._delivery.write(place, complete_through))
+        # In a task of its own, so that calls reach the lock in the order in which they start.
+        stamping = asyncio.create_task(self._stamp(place))
+        try:
+            async with self._turn:
+                await stamping
+                await self._client._run(self._delivery.write(place, complete_through))
+        finally:
+            stamping.cancel()
+
+    async def _stamp(self, place: Place) -> None:
+        if place.stamp is None and place.has_unsaved_puts():
+            await self._client._run(self._delivery.stamp(place))
 
     async def _discard(self, place: Place) -> list[Op]:
         async with self._turn:

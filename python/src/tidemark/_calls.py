@@ -18,10 +18,10 @@ import httpx
 from ._connections import Outcome
 from ._errors import ApiError, NotSaved, TidemarkError, TooStale, Unreachable, Withheld
 from ._landing import Landing
-from ._requests import Op, Patch, Put, Query, encode, encode_op, encode_patch, encode_write, several
+from ._requests import Op, Patch, Query, encode, encode_op, encode_patch, encode_write, may_have_puts, several
 from ._results import Checked, Document, Held, Hold, Json, OpenedReceipt, Page, Saved, WithheldPut
 from ._session import Commits, Index
-from ._stamps import Stamps
+from ._stamps import Stamps, Start
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -53,16 +53,28 @@ def path_part(text: str) -> str:
 class Pauses:
     """The growing pauses between the attempts at one batch."""
 
-    def __init__(self, patience: float) -> None:
+    def __init__(self, patience: float, is_in_doubt: bool = False) -> None:
         self._give_up, self._next = time.monotonic() + patience, FIRST_PAUSE_SECONDS
+        self.is_in_doubt = is_in_doubt
+        """Whether an attempt may have been saved."""
 
     def after(self, error: TidemarkError) -> float:
         """The seconds to wait. It raises the error once the patience is over."""
+        self.is_in_doubt |= _may_have_acted(error)
         if time.monotonic() >= self._give_up:
             raise error
         asked = error.retry_after if isinstance(error, ApiError) else None
         pause, self._next = max(asked or 0.0, self._next), min(2 * self._next, LONGEST_PAUSE_SECONDS)
         return pause * random.uniform(1.0, 1.5)
+
+    def raise_if_in_doubt(self, error: TidemarkError) -> None:
+        """A refusal says "not saved", which an earlier attempt may have made untrue."""
+        if self.is_in_doubt and isinstance(error, ApiError) and error.status < 500:
+            cause = str(error).replace("; nothing in the batch was saved", "")
+            message = f"an attempt got no answer, and may have been saved. A later one was refused: {cause}"
+            doubt = ApiError(503, error.args[1] | {"code": "unavailable", "message": message})
+            doubt.transient = error.transient
+            raise doubt from error
 
 
 class Calls:
@@ -261,11 +273,8 @@ class Calls:
 
     def write(self, index: Index, ops: Iterable[Op], *, wait: Wait = "saved") -> Call[Saved]:
         """One batch, which lands whole or not at all. `writer` takes any number of ops, and retries."""
-        ops = list(ops)
-        given = time.monotonic()
+        stamp = (yield from self.take_stamp(index, self.start(index))) if may_have_puts(ops) else None
         encoded = [encode_op(op) for op in ops]
-        has_puts = any(isinstance(op, Put) for op in ops)
-        stamp = (yield from self.take_stamp(index, given)) if has_puts else None
         saved = yield from self.write_encoded(index, encoded, stamp=stamp, wait=wait)
         if saved.withheld:
             raise Withheld(list(saved.withheld))
@@ -285,14 +294,19 @@ class Calls:
         filings, start, size = list(by_id.values()), 0, PATCHED_AT_ONCE
         withheld: list[WithheldPut] = []
         lost: list[str] = []
+        # The filings before this one were in a batch that may have been saved.
+        doubted_until = 0
         while batch := filings[start : start + size]:
             ops = [op for filing in batch for _, op in filing]
+            pauses = Pauses(patience, start < doubted_until)
             try:
-                saved = yield from self._patch_batch(ops, first_stamp, patience)
+                saved = yield from self._patch_batch(ops, first_stamp, pauses)
             except TidemarkError as error:
                 if not (isinstance(error, ApiError) and error.status == 413 and len(batch) > 1):
                     error.add_note(f"the first {start} filings are dealt with, and ops[0] is of the next")
+                    pauses.raise_if_in_doubt(error)
                     raise
+                doubted_until = max(doubted_until, start + len(batch) * pauses.is_in_doubt)
                 size = len(batch) // 2
                 continue
             withheld += saved.withheld
@@ -308,40 +322,42 @@ class Calls:
             raise Withheld(withheld)
 
     def _stamp_for_patches(self, patience: float) -> Call[int]:
-        given, pauses = time.monotonic(), Pauses(patience)
+        start, pauses = self.start("keyword"), Pauses(patience)
         while True:
             try:
-                return (yield from self.take_stamp("keyword", given))
+                return (yield from self.take_stamp("keyword", start))
             except TidemarkError as error:
                 if not error.transient:
                     raise
+                start = start._replace(is_late=True)
                 yield pauses.after(error)
 
-    def _patch_batch(self, batch: list[bytes], first_stamp: int, patience: float) -> Call[Saved]:
-        """Takes a new stamp when another writer has come between, unless an attempt may have been saved."""
-        stamps, is_in_doubt, pauses = {"stamp": first_stamp}, False, Pauses(patience)
+    def _patch_batch(self, batch: list[bytes], first_stamp: int, pauses: Pauses) -> Call[Saved]:
+        """Takes a new stamp when another writer has come between. The first still guards the fields."""
+        stamps, is_overtaken = {"stamp": first_stamp}, False
         while True:
             try:
+                if is_overtaken:
+                    stamp = yield from self.take_stamp("keyword", self.start("keyword"))
+                    stamps, is_overtaken = {"stamp": stamp, "first_stamp": first_stamp}, False
                 return (yield from self.write_encoded("keyword", batch, **stamps))
             except TidemarkError as error:
-                is_overtaken = isinstance(error, ApiError) and error.code == "needs_stamp"
-                if is_overtaken and is_in_doubt:
-                    error.add_note("an earlier attempt may have been saved before that change")
+                if isinstance(error, ApiError) and error.code == "needs_stamp":
+                    is_overtaken = True
+                elif not error.transient:
                     raise
-                if not (is_overtaken or error.transient):
-                    raise
-                is_in_doubt |= _may_have_acted(error)
                 yield pauses.after(error)
-            if is_overtaken:
-                stamps = {"stamp": (yield from self._stamp_for_patches(patience)), "first_stamp": first_stamp}
 
-    def take_stamp(self, index: Index, given: float, above: int = 0) -> Call[int]:
-        """The lowest stamp for puts that the caller gave at that time, by the monotonic clock."""
+    def start(self, index: Index) -> Start:
+        return Start(time.monotonic(), getattr(self.session, index))
+
+    def take_stamp(self, index: Index, start: Start) -> Call[int]:
         stamps = self._stamps[index]
-        while (stamp := stamps.for_ops_given(given, above)) is None:
-            if not (pause := stamps.pause_before_empty_write(given, above)):
-                return (yield from self.write_encoded(index, [])).commit
-            yield pause
+        while (stamp := stamps.for_call(start)) is None:
+            if pause := stamps.pause_before_empty_write(start.time):
+                yield pause
+            else:
+                yield from self.write_encoded(index, [])
         return stamp
 
     def write_encoded(self, index: Index, ops: list[bytes], **options: Any) -> Call[Saved]:

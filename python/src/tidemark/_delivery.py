@@ -1,16 +1,19 @@
 """A writer's logic: batches, retries, deletes that can't wait, and a watermark that never runs ahead.
 
-A call takes one stamp, which all its puts keep, however late they are sent. If it ends before it has one, no
-later stamp will do, since that could beat a correction that was made in between. Its puts then go with a
-commit that was known when they were given. That may be too low. Any put that loses is reported.
-A stamp is never raised, not even by one, since the next commit may be that of a correction.
+A call takes one stamp as it begins, which its puts keep, however late they are sent. If it ends before it has
+one, its puts go with a commit that was known when it began. That may be too low. Any put that loses is
+reported.
+
+Calls that begin together have one stamp, yet the later must replace the earlier's put. So such a put takes
+the stamp that the earlier won with, plus one. An index keeps what it holds on a tie, so a correction that has
+come between has at least that stamp, and stays.
 """
 
 import logging
 import math
 import time
-from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections import OrderedDict, deque
+from collections.abc import Iterable, Sequence
 from datetime import datetime
 from itertools import groupby, islice, takewhile
 from typing import Any
@@ -41,11 +44,11 @@ class Delivery:
         self._patience = patience
         # Shrinks if a proxy on the way takes less.
         self._batch_bytes = BATCH_BYTES
-        self.line = Line(self._known_commit)
+        self.line = Line(lambda: calls.start(index))
         # What the call whose turn it is has yet to send, once all of it has stamps.
         self._queue: deque[Queued] | None = None
-        # The last stamp that was taken. The next must be higher.
-        self._last_stamp = 0
+        # The stamps that ids and revisions have won with, for as long as a waiting call may have no higher.
+        self._won: OrderedDict[tuple[str, int], int] = OrderedDict()
         # The latest commit time, and when it was heard by the monotonic clock.
         self._heard: tuple[float, float] | None = None
 
@@ -53,9 +56,15 @@ class Delivery:
         if complete_through is not None and not (self._name and getattr(complete_through, "tzinfo", None)):
             raise ValueError("complete_through needs a time zone, and a writer with a name")
 
-    def _known_commit(self) -> int:
-        commit: int = getattr(self._calls.session, self._index)
-        return commit
+    def stamp(self, place: Place) -> Call[None]:
+        """Tries once, out of turn. It raises no error of the cluster's, so that the ops are read and kept."""
+        try:
+            stamp = yield from self._calls.take_stamp(self._index, place.start)
+            place.stamp = place.stamp or stamp
+        except TidemarkError as error:
+            place.start = place.start._replace(is_late=True)
+            if not error.transient:
+                place.failure = error
 
     def write(self, place: Place, complete_through: datetime | None) -> Call[None]:
         if place.failure:
@@ -66,6 +75,9 @@ class Delivery:
         done = not watermark and all(entry.outcome for entry in self.line.entries())
         while not done:
             done = yield from self._persist(place, watermark)
+        waiting = self.line.first_waiting()
+        while self._won and not (waiting and next(iter(self._won.values())) >= waiting.start.known):
+            self._won.popitem(last=False)
         self._report()
         if complete_through and not watermark:
             raise NotSaved(
@@ -88,21 +100,25 @@ class Delivery:
     def _persist(self, place: Place, complete_through: datetime | None) -> Call[bool]:
         """Saves the next batch, and says whether it was the last."""
         pauses = Pauses(self._patience)
-        while True:
-            try:
-                return (yield from self._send_next(place, complete_through))
-            except TidemarkError as error:
-                if not error.transient:
-                    raise
-                yield pauses.after(error)
+        try:
+            while True:
+                try:
+                    return (yield from self._send_next(place, complete_through))
+                except TidemarkError as error:
+                    if not error.transient:
+                        raise
+                    yield pauses.after(error)
+        except TidemarkError as error:
+            pauses.raise_if_in_doubt(error)
+            raise
 
     def _send_next(self, place: Place, complete_through: datetime | None) -> Call[bool]:
         batch: list[bytes] = []
         watermark: dict[str, object] = {}
         try:
             queue = yield from self._stamped_queue(place)
-            stamp = queue[0].entry.place.stamp if queue else None
-            alike = takewhile(lambda queued: queued.entry.place.stamp == stamp, queue)
+            stamp = self._stamp_of(queue[0]) if queue else 0
+            alike = takewhile(lambda queued: self._stamp_of(queued) == stamp, queue)
             batch = _batch((queued.entry.op for queued in alike), self._batch_bytes)
             last = len(batch) == len(queue)
             if last and complete_through:
@@ -112,14 +128,14 @@ class Delivery:
                     "complete_through": complete_through,
                     "clock_lead_ms": lead,
                 }
-            saved = yield from self._save(batch, stamp=stamp, **watermark)
+            saved = yield from self._save(batch, stamp=stamp or None, **watermark)
         except ApiError as error:
             if self._shrink(error, batch):
                 return False
             if error.status in (429, 503) and any(place.has_unsaved_puts() for place in self.line.due()):
                 yield from self._send_deletes()
             raise
-        self._note_outcomes(list(islice(queue, len(batch))), saved)
+        self._note_outcomes(list(islice(queue, len(batch))), stamp, saved)
         if saved.unchecked:
             self._queue = None
             yield from self._send_deletes()
@@ -136,41 +152,35 @@ class Delivery:
         self._forget_other_history()
         if self._queue is None:
             # This comes first, so that a call has its stamp even if it fails over an earlier call's ops.
-            yield from self._stamp_open_calls(own)
-            for places in self._stampless(lambda _: True):
-                _give(places, max(1, min(place.known for place in places)))
-            self._queue = self.line.queue()
+            for place in self.line.due():
+                if place.stamp is None and place.has_unsaved_puts():
+                    if place is own or place.is_open():
+                        place.stamp = yield from self._calls.take_stamp(self._index, place.start)
+                    else:
+                        place.stamp = max(1, place.start.known)
+            calls = groupby(self.line.queue(), lambda queued: queued.entry.place)
+            self._queue = deque(it for _, ops in calls for it in sorted(ops, key=self._stamp_of))
         return self._queue
 
-    def _stamp_open_calls(self, own: Place) -> Call[None]:
-        def is_open(place: Place) -> bool:
-            return place is own or place.is_open()
-
-        for place in filter(is_open, self.line.due()):
-            place.known = max(place.known, self._last_stamp)
-        for places in self._stampless(is_open):
-            given = max(place.given for place in places)
-            self._last_stamp = yield from self._calls.take_stamp(self._index, given, self._last_stamp)
-            _give(places, self._last_stamp)
-
-    def _stampless(self, is_chosen: Callable[[Place], bool]) -> list[list[Place]]:
-        """Each series of chosen calls that have no stamp, if it needs one."""
-        series = groupby(self.line.due(), lambda place: place.stamp is None and is_chosen(place))
-        chosen = [list(places) for is_wanted, places in series if is_wanted]
-        return [places for places in chosen if any(place.has_unsaved_puts() for place in places)]
+    def _stamp_of(self, queued: Queued) -> int:
+        """It is 0 for a call that has no puts."""
+        op, stamp = queued.entry.op, queued.entry.place.stamp or 0
+        if self._won and is_sound_put(op):
+            return max(stamp, self._won.get((op.id, op.revision), 0) + 1)
+        return stamp
 
     def _forget_other_history(self) -> None:
         """A session goes back only if the cluster has lost its commits, which then order nothing."""
-        known = self._known_commit()
-        if self._last_stamp > known:
-            self._last_stamp = 0
+        known = self._calls.start(self._index).known
+        if self._won and next(reversed(self._won.values())) > known:
+            self._won.clear()
         for place in self.line.due():
             if place.stamp and place.stamp > known:
                 place.stamp = self._queue = None
-            if place.known > known:
-                place.known = 0
+            if place.start.known > known:
+                place.start = place.start._replace(known=0)
 
-    def _note_outcomes(self, sent: list[Queued], saved: Saved) -> None:
+    def _note_outcomes(self, sent: list[Queued], stamp: int, saved: Saved) -> None:
         """An unchecked put gets none, so it is sent again."""
         lost, unchecked = set(saved.lost), set(saved.unchecked)
         withheld, log = {put.id: put for put in saved.withheld}, logging.getLogger("tidemark")
@@ -179,7 +189,10 @@ class Delivery:
             log.warning("%s", Withheld(list(saved.withheld)))
         if saved.superseded:
             log.warning("these puts have lost to a seal, or to another put: %s", _some(saved.superseded))
+        may_have_lost = lost | unchecked | set(saved.superseded or ())
         for entry, replaced in sent:
+            if is_sound_put(entry.op) and entry.op.id not in may_have_lost:
+                self._won[entry.op.id, entry.op.revision] = stamp
             # These come first: without the put that replaces them, they would be sent.
             for other in replaced:
                 other.outcome = "saved"
@@ -229,12 +242,6 @@ class Delivery:
 def _lead_ms(commit_time: float, heard: float) -> int:
     cluster_time = commit_time + (time.monotonic() - heard) * (1 - DRIFT)
     return max(0, math.ceil((time.time() - cluster_time) * 1000))
-
-
-def _give(places: list[Place], stamp: int) -> None:
-    # If this is interrupted, no call has a higher stamp than a later one.
-    for place in reversed(places):
-        place.stamp = stamp
 
 
 def _excuse_replaced(entries: list[Entry]) -> None:

@@ -4,9 +4,7 @@ An exception such as Ctrl-C may come between any two steps. So no op is ever mov
 place until one assignment gives it an outcome, and what is left to send is worked out anew from those.
 """
 
-import math
 import threading
-import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
@@ -17,23 +15,21 @@ from typing import Literal, NamedTuple
 from ._errors import NotSaved, TidemarkError
 from ._requests import Op, Put, copied
 from ._results import WithheldPut
+from ._stamps import Start
 
 
 @dataclass(eq=False)
 class Place:
     """A call's place in line. Its ops stay there if the call ends early, and go with the next."""
 
-    # A commit that the client knew before the call ended. Any later correction has a higher stamp.
-    known: int
+    start: Start
     entries: list["Entry"] = field(default_factory=list)
     # Whether `entries` has had all the ops that the call was given.
     is_whole: bool = False
-    # When the last of the ops was given, by the monotonic clock.
-    given: float = -math.inf
     # Whether this call or a later one has had its turn.
     is_due: bool = False
     stamp: int | None = None
-    # For an async call that has yet to start, if it is already known to fail.
+    # If the call is known to fail before it has had its turn.
     failure: TidemarkError | None = None
     # Whether the call has yet to end, if a later one has its turn first. Only async calls can start so.
     is_open: Callable[[], bool] = lambda: False
@@ -43,7 +39,6 @@ class Place:
     def fill(self, ops: Iterable[Op]) -> None:
         self.entries = []
         self.entries.extend(Entry(copied(op), self) for op in ops)
-        self.given = time.monotonic()
         self.is_whole = True
 
     def has_unsaved_puts(self) -> bool:
@@ -66,18 +61,23 @@ class Queued(NamedTuple):
 class Line:
     """Any thread may join. Only the call whose turn it is may use the rest."""
 
-    def __init__(self, known_commit: Callable[[], int]) -> None:
-        self._known_commit = known_commit
+    def __init__(self, now: Callable[[], Start]) -> None:
+        self._now = now
         self._places: list[Place] = []
         # Whether a call may have had ops that the writer never got. No watermark may pass those.
         self.has_gap = False
 
     def new_place(self) -> Place:
-        return Place(self._known_commit())
+        return Place(self._now())
 
-    def join(self, place: Place, ops: Iterable[Op]) -> None:
+    def join(
+        self, place: Place, ops: Iterable[Op], before_reading: Callable[[], None] = lambda: None
+    ) -> None:
         try:
             self._places.append(place)
+            # A call that has ended by now has not seen this place, so the start must be after it.
+            place.start = self._now()
+            before_reading()
             place.fill(ops)
         except BaseException:
             # This must be over before another thread's call can have its turn.
@@ -104,6 +104,9 @@ class Line:
 
     def due(self) -> list[Place]:
         return list(takewhile(lambda place: place.is_due, self._places.copy()))
+
+    def first_waiting(self) -> Place | None:
+        return next((place for place in self._places.copy() if not place.is_due), None)
 
     def entries(self) -> list[Entry]:
         return [entry for place in self.due() for entry in place.entries]

@@ -214,3 +214,12 @@ def _moment(value: np.datetime64) -> object:
 # How far the index lets rounding move a token vector, relative to its length.
 _MOST_ERROR = 0.018
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_plain)
+
+
+def is_in_memory(ops: Iterable[Op]) -> bool:
+    """Any other may be slow to read, or readable only once."""
+    return isinstance(ops, list | tuple)
+
+
+def may_have_puts(ops: Iterable[Op]) -> bool:
+    return not is_in_memory(ops) or any(isinstance(op, Put) for op in ops)

@@ -1,9 +1,11 @@
-"""Finds the stamp that a batch of puts keeps through all its attempts.
+"""Finds the stamp that a call's puts keep through all their attempts.
 
-Of two puts with one revision, the one with the higher stamp wins. A batch must beat every put that was
-acknowledged before its ops were given, to this client or to any other. So its stamp is the commit of a write
-that was sent after that. An empty one is made only if there is no other. Of several it is the first, since
-a call may have waited long for its turn, and must lose to the corrections of that time.
+Of two puts with one revision, the one with the higher stamp wins. A call must beat every put that was
+acknowledged before it began, and no later correction. So before it reads its ops or waits for its turn, it
+makes an empty write, and takes that commit. Calls that begin together share one.
+
+If that write comes late, its commit may be above a correction's. The stamp is then set back by as many
+commits as the delay can have held. That may be too low, but any put that loses is reported.
 """
 
 import math
@@ -13,13 +15,28 @@ from collections import deque
 from itertools import takewhile
 from typing import NamedTuple
 
-# Commits are no closer than this, so more empty writes would gain nothing.
-PACE_SECONDS = 0.02
+# Commits are no closer than this.
+COMMIT_GAP_SECONDS = 0.02
+# So more empty writes would gain nothing.
+PACE_SECONDS = COMMIT_GAP_SECONDS
 # A call waits this long for another call's empty write, which may have been cancelled.
 SHARING_SECONDS = 0.25
 POLL_SECONDS = 0.005
-# At least three minutes of one writer's batches. A call that waits for more gets the oldest of these.
+# A write is late if it is sent, or answered, this long after the call began.
+LATE_SENDING_SECONDS = 0.5
+LATE_ANSWER_SECONDS = 4.0
+# At least three minutes of one writer's batches. A call that starts later gets the oldest of these.
 REMEMBERED_WRITES = 10_000
+
+
+class Start(NamedTuple):
+    """When a call began."""
+
+    time: float
+    # A commit that the client knew by then. Any later correction has a higher stamp.
+    known: int
+    # Whether the call has since read an iterator, or failed to get a stamp.
+    is_late: bool = False
 
 
 class _Write(NamedTuple):
@@ -44,22 +61,25 @@ class Stamps:
                 self._writes.clear()
             self._writes.append(_Write(commit, sent, time.monotonic()))
 
-    def for_ops_given(self, given: float, above: int = 0) -> int | None:
-        """A stamp for ops that were given at that time, if a write that was sent since has been saved."""
+    def for_call(self, start: Start) -> int | None:
+        """Its stamp, if a write that was sent since it began has been saved."""
         with self._lock:
-            return min((it.commit for it in self._sent_after(given) if it.commit > above), default=None)
+            answered = takewhile(lambda it: it.answered > start.time, reversed(self._writes))
+            first = min((it for it in answered if it.sent > start.time), default=None)
+        if first is None:
+            return None
+        delay = first.answered - start.time
+        if start.is_late or first.sent - start.time > LATE_SENDING_SECONDS or delay > LATE_ANSWER_SECONDS:
+            # A known commit that is higher is of another cluster.
+            known = start.known if start.known <= first.commit else 0
+            return max(first.commit - math.ceil(delay / COMMIT_GAP_SECONDS), known, 1)
+        return first.commit
 
-    def _sent_after(self, given: float) -> list[_Write]:
-        answered = takewhile(lambda it: it.answered > given, reversed(self._writes))
-        return [it for it in answered if it.sent > given]
-
-    def pause_before_empty_write(self, given: float, above: int = 0) -> float:
+    def pause_before_empty_write(self, began: float) -> float:
         """How long to wait before looking again. At 0, it is the caller's turn to make the empty write."""
         with self._lock:
-            # A write whose commit is too low is no longer worth waiting for.
-            given = max([given, *(it.answered for it in self._sent_after(given) if it.commit <= above)])
             now = time.monotonic()
-            is_under_way = self._last_empty_write > given
+            is_under_way = self._last_empty_write > began
             left = self._last_empty_write + (SHARING_SECONDS if is_under_way else PACE_SECONDS) - now
             if left > 0:
                 return min(left, POLL_SECONDS)

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime
-from functools import wraps
+from functools import partial, wraps
 from typing import Concatenate, Self, Unpack
 
 import httpx
@@ -13,7 +13,7 @@ from ._calls import Call, Calls, P, T
 from ._connections import Connections, Outcome
 from ._delivery import Delivery
 from ._line import Place
-from ._requests import Op, Query
+from ._requests import Op, Query, may_have_puts
 from ._results import Page
 from ._session import Index
 
@@ -114,7 +114,7 @@ class Writer:
         try:
             place = self._line.new_place()
             with place.running:
-                self._line.join(place, ops)
+                self._line.join(place, ops, partial(self._stamp, place, ops))
                 self._delivery.check_watermark(complete_through)
                 self._await_turn(place)
                 self._client._run(self._delivery.write(place, complete_through))
@@ -129,6 +129,10 @@ class Writer:
             self._line.join(place, ())
             self._await_turn(place)
             return self._line.discard(place)
+
+    def _stamp(self, place: Place, ops: Iterable[Op]) -> None:
+        if may_have_puts(ops):
+            self._client._run(self._delivery.stamp(place))
 
     def _await_turn(self, place: Place) -> None:
         # One lock for all would let a later call go first.
