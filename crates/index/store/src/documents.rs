@@ -8,13 +8,13 @@ use std::{
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Index, SlotRange,
+    Commit, CommitStamp, Commits, DocKey, Doubt, Index, Settled, SlotRange,
     record::{Delete, Record},
 };
 
 use crate::{
-    gaps::{Gaps, OpenGaps},
-    table::{Born, Contender, Document, Joining, Ordinal, Table},
+    gaps::{Event, Gaps, OpenGaps},
+    table::{Born, Contender, Document, Joining, NotedRemoval, Ordinal, Table},
     tombstones::SavedTombstones,
 };
 
@@ -131,14 +131,31 @@ impl Documents {
         });
     }
 
+    /// Notes a doubt of the newest keyword commit that has been sealed.
+    pub fn doubt(&self, ordinal: Ordinal, commit: Commit, doubt: &Doubt) {
+        self.add_fact(ordinal, Event::delete(Index::Keyword, commit), |it| it.add_doubt(commit, doubt));
+    }
+
+    /// The same for a settlement.
+    pub fn settle(&self, ordinal: Ordinal, commit: Commit, settled: &Settled) {
+        self.last_release.fetch_max(commit.0, Ordering::Release);
+        self.add_fact(ordinal, Event::put(Index::Keyword, commit), |it| it.add_settled(commit, settled));
+    }
+
+    pub fn remove(&self, ordinal: Ordinal, removal: NotedRemoval) {
+        self.add_fact(ordinal, Event::put(removal.index, removal.commit), |it| it.add_removal(removal));
+    }
+
+    fn add_fact(&self, ordinal: Ordinal, event: Event, add: impl FnOnce(&mut Document)) {
+        let mut document = self.table.lock(ordinal);
+        let before = OpenGaps::of(&document);
+        add(&mut document);
+        self.gaps.after_fact(ordinal, &document, &before, event);
+    }
+
     /// The last commit that settled a doubt, and so may have brought rows back.
     pub fn last_release(&self) -> Commit {
         Commit(self.last_release.load(Ordering::Acquire))
-    }
-
-    /// Must be called before that commit is published.
-    pub fn note_release(&self, commit: Commit) {
-        self.last_release.fetch_max(commit.0, Ordering::Release);
     }
 
     /// Applies a put. Returns nothing if it lost.

@@ -67,6 +67,7 @@ of_the_whole! {
     gather_hits(request: &GatherHits, stop: Stop<'_>, lap: Lap<'_>) -> (Gathered, Vec<(DocKey, Fetched)>);
     fetch(request: &Fetch, stop: Stop<'_>) -> Vec<Option<Fetched>>;
     get_document(request: &GetDocument) -> DocumentReply;
+    try_get_document(request: &GetDocument, stop: Stop<'_>) -> DocumentReply;
     read(request: &Read, stop: Stop<'_>) -> ReadReply;
     list(request: &List, stop: Stop<'_>) -> Vec<Listed>;
     missing(request: &Missing) -> Vec<MissingDocument>;

@@ -1,9 +1,6 @@
 //! The stamps of an index's readable commits, and of those that are sealed but not yet applied.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, CommitStamp};
@@ -46,24 +43,14 @@ impl Timeline {
         Self { recent, held: self.held.clone() }
     }
 
-    /// The held commits that pruning has passed, ascending.
-    pub fn held(&self) -> Arc<[CommitStamp]> {
-        self.held.values().copied().collect()
-    }
-
-    /// Returns whether [`Self::held`] may have changed.
-    pub fn prune(&mut self, retention: &Retention) -> bool {
-        let mut is_changed = false;
+    pub fn prune(&mut self, retention: &Retention) {
         while let Some(stamp) = self.recent.pop_front_if(|stamp| stamp.commit < retention.floor) {
             if retention.keeps(stamp.commit) {
                 self.held.insert(stamp.commit, stamp);
-                is_changed = true;
             }
         }
         if self.held.len() > retention.held.partition_point(|&held| held < retention.floor) {
             self.held.retain(|&commit, _| retention.keeps(commit));
-            is_changed = true;
         }
-        is_changed
     }
 }

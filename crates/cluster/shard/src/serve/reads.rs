@@ -49,12 +49,12 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     routes.add::<GetDocument>(
         Lookup,
         |call| call.view,
-        |call, job| job.read(|store| store.get_document(call)),
+        |call, job| job.read(|store| store.try_get_document(call, job.stop)),
     );
     routes.add::<GetGaps>(
         Lookup,
         |call| call.0.view,
-        |call, job| job.read(|store| store.get_document(&call.0)),
+        |call, job| job.read(|store| store.try_get_document(&call.0, job.stop)),
     );
     // A wall does not bind it: a receipt must know of every seal, and nothing of the reply goes to a caller.
     routes.add::<GetStandings>(

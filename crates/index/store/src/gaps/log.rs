@@ -21,7 +21,7 @@ const PRUNED_SECONDS: usize = 8;
 /// Passing over a second in order is about this many times quicker than looking one up.
 const SCAN_SPEEDUP: usize = 4;
 
-/// A put, which a view includes by its pinned commits, or a delete, which it includes by its seals.
+/// A put, release or removal, which a view includes by its pinned commits, or a delete or doubt, which it includes by its seals.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Event {
     is_delete: bool,
@@ -38,7 +38,7 @@ impl Event {
         Self { is_delete: true, index, commit: commit.into() }
     }
 
-    fn is_in(self, view: &View) -> bool {
+    pub(super) fn is_in(self, view: &View) -> bool {
         (if self.is_delete { &view.seals } else { &view.at })[self.index] >= self.commit.get()
     }
 }
@@ -274,7 +274,15 @@ impl GapLog {
                 unclosed.map(|gap| (Timestamp(start * 1000 + i64::from(gap.millisecond)), gap.ordinal));
             batch.extend(gaps.filter(|gap| (from..=until).contains(&gap.0)));
             drop(state);
-            batch.sort_by_key(|gap| gap.0);
+            // Most readers want only the first, and a second may have a bulk load's gaps.
+            if batch.len() > MAX_BATCH {
+                batch.select_nth_unstable(MAX_BATCH);
+                let rest = batch.split_off(MAX_BATCH);
+                batch.sort_unstable();
+                drain(&mut batch, &mut until);
+                batch.extend(rest.into_iter().filter(|gap| gap.0 <= until));
+            }
+            batch.sort_unstable();
             drain(&mut batch, &mut until);
             next = start + 1;
         }
@@ -283,9 +291,10 @@ impl GapLog {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::{CommitStamp, PerIndex};
+    use tidemark_core::PerIndex;
 
     use super::*;
+    use crate::retention::Retention;
 
     fn view(commit: u64) -> View {
         let at = PerIndex::from_fn(|_| Commit(commit));
@@ -293,23 +302,25 @@ mod tests {
     }
 
     fn floor(commit: u64) -> Horizon {
-        Horizon { floor: view(commit).at, ..Horizon::default() }
+        let mut horizon = Horizon::default();
+        horizon.floor = view(commit).at;
+        horizon
     }
 
     #[test]
     fn a_hold_keeps_the_gaps_of_its_own_time_and_none_for_later_filings() {
         let (log, time) = (GapLog::default(), |commit: u64| Timestamp(commit as i64 * 1000));
-        let stamp = CommitStamp { commit: Commit(50), time: time(50), ..CommitStamp::default() };
+        let (mut retention, mut horizon) = (Retention::default(), Horizon::default());
+        retention.held = [Commit(50)].into();
         for commit in 1..=2000 {
             log.add_closed(
                 time(commit),
                 Ordinal(commit as u32),
                 Event::put(Index::Dense, Commit(commit + 3)),
             );
-            log.prune(&Horizon {
-                held: PerIndex::from_fn(|_| [stamp].into()),
-                ..floor(commit.saturating_sub(10))
-            });
+            retention.floor = Commit(commit.saturating_sub(10));
+            Index::ALL.into_iter().for_each(|index| horizon.follow(index, &retention, time(50)));
+            log.prune(&horizon);
         }
         assert!(log.0.read().closed.len() < 30, "{}", log.0.read().closed.len());
         let mut leads = Vec::new();

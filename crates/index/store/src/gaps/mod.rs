@@ -4,29 +4,41 @@
 //! time t". Gaps are only leads. A reader checks each against the document table, so a surplus gap costs
 //! time and never a wrong answer. What must hold is that no missing document is without a lead.
 //!
-//! A gap is *open* if it is real given every put and delete noted so far. Otherwise it is *closed* by one
+//! A gap is *open* if it is real given every put, delete, doubt and release noted so far. Otherwise it is *closed* by one
 //! event, such as L's own put, and only views that don't include that event look at it. So a search at a
-//! recent view reads the first open gap and the few closed a moment ago, however many documents are missing.
+//! recent view reads the first open gap and the few closed a moment ago, however many documents are missing or withheld.
 //!
-//! Two things make a document go missing, and each adds gaps: an arrival in H, and a delete, which may take
-//! L's revision away and leave H's.
-//!
-//! Gaps know nothing of doubts and removals. Those mostly leave surplus leads, and the few documents that one may have made
-//! missing are visited apart.
+//! Take a view that needs a gap, and the last event of that document which it includes. The gap was then either closed
+//! by an event that the view lacks, or it was open. An open one stays so until some later event closes it, which the view
+//! lacks too. [`leads`] has the rules for one document.
 
+mod escapes;
 mod horizon;
+mod leads;
 mod log;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
-
+use escapes::EscapeLog;
 use horizon::Horizon;
-use log::{Event, GapLog};
+pub use leads::OpenGaps;
+use leads::{ClosedGaps, Cut, Lead};
+pub use log::Event;
+use log::GapLog;
 use parking_lot::RwLock;
-use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, Revision, Timestamp, View};
+use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp, View, Waiver};
+use tidemark_segment::Stopped;
 
-use crate::table::{Born, Document, Ordinal, Table, Version};
+use crate::{
+    retention::Retention,
+    table::{Born, Document, Lack, Ordinal, Table, Version},
+    timeline::Timeline,
+};
+
+/// About a millisecond of work.
+const STEPS_BETWEEN_CHECKS: u32 = 1 << 12;
+/// Lower than any gap's time, so it ends a visit.
+pub const NO_MORE: Timestamp = Timestamp(-1);
 
 /// By the index that lacks the document, and then the one that has it.
 type PerPair<T> = PerIndex<PerIndex<T>>;
@@ -38,9 +50,12 @@ fn others(index: Index) -> impl Iterator<Item = Index> {
 /// Changes are made under the document's lock, so that they reach the logs in the order they happened.
 #[derive(Default)]
 pub struct Gaps {
-    logs: PerPair<GapLog>,
-    /// The same again for the documents that have had a delete. A waiver's time does not settle whether it covers those.
-    after_deletes: PerPair<GapLog>,
+    /// For an index that shows no revision.
+    absent: PerPair<GapLog>,
+    /// For one that shows a lower revision.
+    behind: PerPair<GapLog>,
+    /// Some of the absent again.
+    escapes: PerPair<EscapeLog>,
     /// No log has been pruned by a later one.
     horizon: RwLock<Horizon>,
 }
@@ -52,70 +67,32 @@ pub struct Wanted<'a> {
     /// Those of the pinned commits.
     pub times: PerIndex<Timestamp>,
     pub lacking: Index,
+    pub lack: Lack,
+    pub stop: &'a dyn Fn() -> bool,
 }
 
-/// A document's open gaps, taken just before a change to it.
-#[derive(Default, PartialEq)]
-pub struct OpenGaps(PerPair<Option<Timestamp>>);
-
-impl OpenGaps {
-    pub fn of(document: &Document) -> Self {
-        let sealed = document.all_sealed();
-        let has =
-            PerIndex::from_fn(|index| document.latest(index).filter(|latest| latest.revision() > sealed));
-        Self(PerIndex::from_fn(|lacking| {
-            PerIndex::from_fn(|holder| {
-                let version = has[holder].filter(|_| has[lacking].is_none())?;
-                let since = version.since(sealed);
-                closed_by(document, lacking, holder, version, since).is_none().then_some(since)
-            })
-        }))
-    }
+/// Keeps the latest time that still interests a reader, and asks now and then whether to stop.
+struct Visit<'a, F> {
+    stop: &'a dyn Fn() -> bool,
+    visit: F,
+    until: Timestamp,
+    steps: u32,
+    is_stopped: bool,
 }
 
-/// The times since which a view may find that `holder`'s `version` makes the document missing, one for each seal. The gaps of
-/// the version before serve this one too, so times that they share are left out.
-fn new_times<'a>(
-    document: &'a Document,
-    holder: Index,
-    before: Option<&'a Version>,
-    version: &'a Version,
-) -> impl Iterator<Item = (&'a Version, Timestamp)> {
-    let own = document.deleted(holder, version.born());
-    let deleted = document.tombstones().iter().map(|tombstone| tombstone.revision.get());
-    let higher = deleted.filter(move |&sealed| own < sealed && sealed < version.revision());
-    std::iter::once(own).chain(higher).filter_map(move |sealed| {
-        let since = version.since(sealed);
-        let is_shared =
-            before.is_some_and(|before| before.revision() > sealed && before.since(sealed) == since);
-        (!is_shared).then_some((version, since))
-    })
-}
+impl<F: FnMut(Timestamp, Ordinal) -> Option<Timestamp>> Visit<'_, F> {
+    fn step(&mut self) {
+        self.steps = self.steps.wrapping_add(1);
+        if self.steps.is_multiple_of(STEPS_BETWEEN_CHECKS) && (self.stop)() {
+            (self.is_stopped, self.until) = (true, NO_MORE);
+        }
+    }
 
-/// An event after which `holder`'s `version` does not make the document missing from `lacking` since `since`.
-fn closed_by(
-    document: &Document,
-    lacking: Index,
-    holder: Index,
-    version: &Version,
-    since: Timestamp,
-) -> Option<Event> {
-    let sealed = document.all_sealed();
-    if let Some(arrived) = document.versions_above(lacking, sealed).next() {
-        return Some(Event::put(lacking, arrived.born()));
+    fn lead(&mut self, since: Timestamp, ordinal: Ordinal) -> Timestamp {
+        self.step();
+        self.until = (self.visit)(since, ordinal).map_or(self.until, |wanted| wanted.min(self.until));
+        self.until
     }
-    let Some(tombstone) = document.highest_tombstone() else {
-        // With no deletes, arrival times never change, and the earlier of two is the one that counts.
-        let third = others(lacking).find(|&index| index != holder)?;
-        let earlier =
-            document.versions_above(third, sealed).next().filter(|first| first.since(sealed) < since);
-        return earlier.map(|first| Event::put(third, first.born()));
-    };
-    if version.revision() <= sealed || version.since(sealed) != since {
-        return Some(Event::delete(tombstone.index, tombstone.commit.get()));
-    }
-    let superseding = document.latest(holder).filter(|latest| latest.since(sealed) != since);
-    superseding.map(|latest| Event::put(holder, latest.born()))
 }
 
 impl Gaps {
@@ -129,7 +106,7 @@ impl Gaps {
         Born { version, replaced, .. }: &Born,
     ) {
         self.update_open(ordinal, document, before, Event::put(index, version.born()));
-        self.add(ordinal, document, index, new_times(document, index, replaced.as_ref(), version));
+        self.closed(ordinal, document).of_put(index, version, replaced.as_ref());
     }
 
     /// Follows a delete that has just made a tombstone.
@@ -144,94 +121,104 @@ impl Gaps {
         self.update_open(ordinal, document, before, Event::delete(index, commit));
         // The same delete in a second index can make nothing missing that the first could not.
         if document.tombstones().iter().filter(|other| other.revision.get() == revision).count() == 1 {
-            for holder in Index::ALL {
-                let left = document.versions_above(holder, revision);
-                self.add(ordinal, document, holder, left.map(|version| (version, version.since(revision))));
-            }
+            let mut closed = self.closed(ordinal, document);
+            Index::ALL.into_iter().for_each(|lacking| closed.of_cut(lacking, Cut::of_delete(revision)));
         }
+    }
+
+    /// Follows a doubt, a release or a removal.
+    pub fn after_fact(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
+        self.update_open(ordinal, document, before, event);
+        self.closed(ordinal, document).of_all();
     }
 
     /// Adds the gaps of a document that has been read back from disk, for the views from `oldest` on.
     pub fn restore(&self, ordinal: Ordinal, document: &Document, oldest: &Commits) {
-        let sealed = document.all_sealed();
-        let arrival = |index| document.versions_above(index, sealed).next().map(Version::born);
-        if Index::ALL.into_iter().all(|index| arrival(index).is_some_and(|born| born <= oldest[index])) {
+        let held = |index| document.held(index, oldest[index]).map(Version::revision);
+        let latest = Index::ALL.into_iter().filter_map(|index| document.latest(index));
+        let newest = latest.map(Version::revision).max();
+        if !document.has_facts() && Index::ALL.into_iter().all(|index| held(index) == newest) {
             return;
         }
-        for holder in Index::ALL {
-            let versions = || document.versions_above(holder, Revision(0));
-            let befores = std::iter::once(None).chain(versions().map(Some));
-            let times =
-                befores.zip(versions()).flat_map(|(before, own)| new_times(document, holder, before, own));
-            self.add(ordinal, document, holder, times);
+        self.open(ordinal, &OpenGaps::of(document), &OpenGaps::default());
+        let oldest = View { at: *oldest, seals: *oldest };
+        let add = |lead: &Lead, event: Event| {
+            if !event.is_in(&oldest) {
+                self.add_closed(ordinal, document, lead, event);
+            }
+        };
+        ClosedGaps { document, add }.of_all();
+    }
+
+    fn log_of(&self, lead: &Lead) -> &GapLog {
+        let logs = if lead.lack() == Lack::AnyRevision { &self.absent } else { &self.behind };
+        &logs[lead.lacking][lead.holder]
+    }
+
+    fn closed<'a>(
+        &'a self,
+        ordinal: Ordinal,
+        document: &'a Document,
+    ) -> ClosedGaps<'a, impl FnMut(&Lead, Event)> {
+        ClosedGaps {
+            document,
+            add: move |lead: &Lead, event| self.add_closed(ordinal, document, lead, event),
         }
     }
 
-    fn logs_of(&self, document: &Document, lacking: Index, holder: Index) -> impl Iterator<Item = &GapLog> {
-        let after_delete =
-            (!document.tombstones().is_empty()).then_some(&self.after_deletes[lacking][holder]);
-        std::iter::once(&self.logs[lacking][holder]).chain(after_delete)
+    fn add_closed(&self, ordinal: Ordinal, document: &Document, lead: &Lead, event: Event) {
+        self.log_of(lead).add_closed(lead.since, ordinal, event);
+        if lead.may_escape_waivers(document) {
+            self.escapes[lead.lacking][lead.holder].closed.add_closed(lead.since, ordinal, event);
+        }
+    }
+
+    fn open(&self, ordinal: Ordinal, after: &OpenGaps, before: &OpenGaps) {
+        for (lead, escapes) in after.0.iter().filter(|gap| !before.0.contains(gap)) {
+            self.log_of(lead).open(lead.since, ordinal);
+            let log = &self.escapes[lead.lacking][lead.holder];
+            escapes.iter().for_each(|&escape| log.open(escape, lead.since, ordinal));
+        }
     }
 
     fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
         let after = OpenGaps::of(document);
-        if after == *before {
-            return;
-        }
-        for lacking in Index::ALL {
-            for holder in others(lacking) {
-                let (was, is) = (before.0[lacking][holder], after.0[lacking][holder]);
-                if let Some(since) = was.filter(|_| was != is) {
-                    self.logs_of(document, lacking, holder).for_each(|log| log.close(since, ordinal, event));
-                }
-                if let Some(since) = is.filter(|_| was != is) {
-                    self.logs_of(document, lacking, holder).for_each(|log| log.open(since, ordinal));
-                }
+        self.open(ordinal, &after, before);
+        for (lead, escapes) in before.0.iter().filter(|gap| !after.0.contains(gap)) {
+            let staying = || after.0.iter().filter(|(other, _)| other.coincides_with(lead));
+            match staying().next() {
+                Some(_) => self.log_of(lead).add_closed(lead.since, ordinal, event),
+                None => self.log_of(lead).close(lead.since, ordinal, event),
+            }
+            let log = &self.escapes[lead.lacking][lead.holder];
+            if lead.may_escape_waivers(document) {
+                log.closed.add_closed(lead.since, ordinal, event);
+            }
+            for &escape in escapes.iter().filter(|&it| !staying().any(|(_, own)| own.contains(it))) {
+                log.remove(escape, lead.since, ordinal);
             }
         }
     }
 
-    /// Adds a gap for each version of `holder` with its time, leaving out immediate repeats.
-    fn add<'a>(
-        &self,
-        ordinal: Ordinal,
-        document: &Document,
-        holder: Index,
-        arrivals: impl Iterator<Item = (&'a Version, Timestamp)>,
-    ) {
-        let mut previous = PerIndex::from_fn(|_| None);
-        for (version, since) in arrivals {
-            for lacking in others(holder) {
-                let event = closed_by(document, lacking, holder, version, since);
-                if previous[lacking] == Some((since, event)) {
-                    continue;
-                }
-                previous[lacking] = Some((since, event));
-                for log in self.logs_of(document, lacking, holder) {
-                    match event {
-                        Some(event) => log.add_closed(since, ordinal, event),
-                        None => log.open(since, ordinal),
-                    }
-                }
-            }
-        }
+    /// Notes an index's floor and holds, as of its commit at `time`.
+    pub fn follow(&self, index: Index, retention: &Retention, time: Timestamp) {
+        self.horizon.write().follow(index, retention, time);
     }
 
-    /// Notes an index's floor, and the held commits below it if they have changed.
-    pub fn follow(&self, index: Index, floor: Commit, held: Option<Arc<[CommitStamp]>>) {
-        let mut horizon = self.horizon.write();
-        horizon.floor[index] = floor;
-        if let Some(held) = held {
-            horizon.held[index] = held;
-        }
+    /// The same for a store that is being opened.
+    pub fn reopen(&self, saved: PerIndex<(&Retention, &Timeline)>) {
+        *self.horizon.write() = Horizon::reopened(saved);
+        self.prune();
     }
 
     /// Forgets some of the closed gaps that are past the [`horizon`].
     pub fn prune(&self) {
         let horizon = self.horizon.read().clone();
         for lacking in Index::ALL {
-            for logs in [&self.logs, &self.after_deletes] {
-                others(lacking).for_each(|holder| logs[lacking][holder].prune(&horizon));
+            for holder in others(lacking) {
+                self.absent[lacking][holder].prune(&horizon);
+                self.behind[lacking][holder].prune(&horizon);
+                self.escapes[lacking][holder].closed.prune(&horizon);
             }
         }
     }
@@ -243,53 +230,66 @@ impl Gaps {
         wanted: &Wanted<'_>,
         from: Timestamp,
         visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
-    ) {
-        self.visit_logs(&self.logs, wanted, (from, Timestamp(i64::MAX)), visit);
+    ) -> Result<(), Stopped> {
+        let &Wanted { view, times, lacking, lack, stop, .. } = wanted;
+        let mut visit = Visit { stop, visit, until: Timestamp(i64::MAX), steps: 0, is_stopped: false };
+        let behind = (lack == Lack::NewestRevision).then_some(&self.behind);
+        for logs in std::iter::once(&self.absent).chain(behind) {
+            for holder in others(lacking) {
+                let until = visit.until.min(times[holder]);
+                logs[lacking][holder].visit(&view, from, until, |since, ordinal| visit.lead(since, ordinal));
+            }
+        }
+        self.visit_past_horizon(wanted, from, visit)
     }
 
-    /// Like [`Self::visit`] from the beginning to `until`, but it may pass over documents that have had no delete.
-    pub fn visit_after_deletes(
+    /// Like [`Self::visit`] from the beginning to the waiver's time, but it may pass over the documents that the waiver covers.
+    /// Those with a delete or doubt after its commits are always visited, if the index shows no revision.
+    pub fn visit_escapes(
         &self,
         wanted: &Wanted<'_>,
-        until: Timestamp,
+        Waiver { through, granted_at }: Waiver,
         visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
-    ) {
-        self.visit_logs(&self.after_deletes, wanted, (Timestamp(0), until), visit);
+    ) -> Result<(), Stopped> {
+        let &Wanted { view, times, lacking, stop, .. } = wanted;
+        let mut visit = Visit { stop, visit, until: through, steps: 0, is_stopped: false };
+        for holder in others(lacking) {
+            let (log, until) = (&self.escapes[lacking][holder], visit.until.min(times[holder]));
+            log.visit_open(&granted_at, until, |since, ordinal| visit.lead(since, ordinal));
+            let until = until.min(visit.until);
+            log.closed.visit(&view, Timestamp(0), until, |since, ordinal| visit.lead(since, ordinal));
+        }
+        self.visit_past_horizon(wanted, Timestamp(0), visit)
     }
 
-    fn visit_logs(
+    /// Goes through the table if the view may need gaps that were not kept. That is known only after the logs have been read,
+    /// as the floor may have passed a held commit meanwhile.
+    fn visit_past_horizon(
         &self,
-        logs: &PerPair<GapLog>,
-        &Wanted { table, view, times, lacking }: &Wanted<'_>,
-        (from, mut until): (Timestamp, Timestamp),
-        mut visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
-    ) {
-        for holder in others(lacking) {
-            logs[lacking][holder].visit(&view, from, until.min(times[holder]), |since, ordinal| {
-                until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
-                until
-            });
-        }
-        for ordinal in table.unusual.parted.members() {
-            let since = table.lock(ordinal).missing_since(lacking, &view);
-            if let Some(since) = since.filter(|since| (from..=until).contains(since)) {
-                until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
-            }
-        }
-
-        // Only now, as the floor may have passed a held commit while the logs were read.
-        let Some(complete) = self.horizon.read().complete_through(&view, times) else { return };
-        until = others(lacking).map(|holder| until.min(times[holder])).max().unwrap_or(until);
+        &Wanted { table, view, times, lacking, lack, .. }: &Wanted<'_>,
+        from: Timestamp,
+        mut visit: Visit<'_, impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>>,
+    ) -> Result<(), Stopped> {
+        let complete = self.horizon.read().complete_through(&view);
+        let newest = others(lacking).map(|holder| times[holder]).max().unwrap_or(NO_MORE);
         for ordinal in (0..table.length()).map(Ordinal) {
-            if until <= complete {
+            if visit.until.min(newest) <= complete {
                 break;
-            } else if table.sight(ordinal, &view).born[lacking].is_some() {
+            }
+            visit.step();
+            let document = table.sight(ordinal, &view);
+            if document.born[lacking].is_some()
+                && (lack == Lack::AnyRevision || !document.has_mixed_revisions)
+            {
                 continue;
             }
-            let since = table.lock(ordinal).missing_since(lacking, &view);
-            if let Some(since) = since.filter(|&since| since > complete && (from..=until).contains(&since)) {
-                until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
+            let since = table.lock(ordinal).missing_since(lacking, lack, &view);
+            if let Some(since) =
+                since.filter(|&since| since > complete && (from..=visit.until).contains(&since))
+            {
+                visit.lead(since, ordinal);
             }
         }
+        if visit.is_stopped { Err(Stopped) } else { Ok(()) }
     }
 }

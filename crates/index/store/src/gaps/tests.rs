@@ -25,13 +25,14 @@ fn random_history(random: &mut StdRng, with_facts: bool) -> (Documents, Ordinal)
         if sealed[index].0 < COMMITS && random.random_bool(0.5) {
             sealed[index] = sealed[index].next();
             if with_facts && index == Index::Keyword && random.random_bool(0.5) {
-                let (mut document, nonce) = (documents.table.lock(ordinal), random.random_range(0..2));
+                let nonce = random.random_range(0..2);
                 match random.random_bool(0.7) {
-                    true => document.add_doubt(
+                    true => documents.doubt(
+                        ordinal,
                         sealed[index],
                         &Doubt::through(key, revision(sealed[index], random), nonce),
                     ),
-                    false => document.add_settled(sealed[index], &Settled::release(key, nonce)),
+                    false => documents.settle(ordinal, sealed[index], &Settled::release(key, nonce)),
                 }
             } else if random.random_bool(0.25) {
                 let revision = Revision(revision(sealed[index], random).0.saturating_sub(1).max(1));
@@ -43,11 +44,7 @@ fn random_history(random: &mut StdRng, with_facts: bool) -> (Documents, Ordinal)
                 (stamp.commit.next(), stamp.time.plus_millis(random.random_range(0..3)));
             let held = documents.table.lock(ordinal).held(index, stamp.commit).map(Version::put_version);
             if let Some(version) = held.filter(|_| with_facts && random.random_bool(0.2)) {
-                documents.table.lock(ordinal).add_removal(NotedRemoval {
-                    index,
-                    commit: stamp.commit,
-                    version,
-                });
+                documents.remove(ordinal, NotedRemoval { index, commit: stamp.commit, version });
             }
             if random.random_bool(0.6) {
                 // Whichever arrivals this joins, the gaps must follow.
@@ -89,33 +86,66 @@ fn check_leads(with_facts: bool) {
     });
 }
 
+/// Whether a visit is given the lead.
+fn has_lead(
+    since: Timestamp,
+    visit: impl FnOnce(&mut dyn FnMut(Timestamp, Ordinal) -> Option<Timestamp>) -> Result<(), Stopped>,
+) -> bool {
+    let mut is_found = false;
+    let outcome = visit(&mut |lead, _| {
+        is_found |= lead == since;
+        None
+    });
+    outcome.is_ok() && is_found
+}
+
 fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
     for seed in seeds {
-        let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed), with_facts);
-        let restored = Gaps::default();
-        restored.restore(ordinal, &documents.table.lock(ordinal), &Default::default());
-        for (view, index) in all_views().flat_map(|view| Index::ALL.map(|index| (view, index))) {
-            let Some(since) = documents.table.lock(ordinal).missing_since(index, &view) else { continue };
-            let wanted =
-                Wanted { table: &documents.table, view, times: PerIndex::from_fn(|_| since), lacking: index };
-            for gaps in [&documents.gaps, &restored] {
-                let mut is_found = false;
-                gaps.visit(&wanted, since, |_, _| {
-                    is_found = true;
-                    None
-                });
-                assert!(is_found, "seed {seed}: {index} at {view:?}");
-                let document = documents.table.lock(ordinal);
-                let mut is_found = document.sealed(&view.seals) == Revision(0)
-                    && document.held(index, view.at[index]).is_none()
-                    && document.removals(index).is_empty();
-                drop(document);
-                gaps.visit_after_deletes(&wanted, since, |lead, _| {
-                    is_found |= lead == since;
-                    None
-                });
-                assert!(is_found, "seed {seed}: {index} at {view:?}, after a delete");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (documents, ordinal) = random_history(random, with_facts);
+        let (table, restored, stop) = (&documents.table, Gaps::default(), &|| false);
+        restored.restore(ordinal, &table.lock(ordinal), &Default::default());
+        let (mut document, all_gaps) = (table.lock(ordinal), [&documents.gaps, &restored]);
+        for (view, lacking) in all_views().flat_map(|view| Index::ALL.map(|index| (view, index))) {
+            let Some(since) = document.missing_since(lacking, Lack::NewestRevision, &view) else { continue };
+            let is_absent = document.unsealed(&view)[lacking].is_none();
+            let lack = if is_absent { Lack::AnyRevision } else { Lack::NewestRevision };
+            let wanted = Wanted { table, view, times: PerIndex::from_fn(|_| since), lacking, lack, stop };
+            let granted_at = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
+            let granted = View { at: granted_at, seals: granted_at };
+            let is_cut_since = document.sealed(&view.seals) > document.sealed(&granted_at)
+                || document.doubted(&view) > document.doubted(&granted)
+                    && document.held(lacking, view.at[lacking]).is_some()
+                || document.had_removal(lacking, granted_at[lacking], view.at[lacking]);
+            let waiver = Waiver { through: since, granted_at };
+            for gaps in all_gaps {
+                let place = || format!("seed {seed}: {lacking} at {view:?}");
+                assert!(has_lead(since, |visit| gaps.visit(&wanted, since, visit)), "{}", place());
+                let escapes = || has_lead(since, |visit| gaps.visit_escapes(&wanted, waiver, visit));
+                assert!(!is_absent || !is_cut_since || escapes(), "{}, granted at {granted_at:?}", place());
             }
         }
+
+        // A view that includes everything meets no lead to a document that it does not lack.
+        let all = Commits::from_fn(|_| Commit(COMMITS));
+        let (view, times) = (View { at: all, seals: all }, PerIndex::from_fn(|_| Timestamp(100)));
+        for (lacking, lack) in itertools::iproduct!(Index::ALL, [Lack::AnyRevision, Lack::NewestRevision]) {
+            let is_missing = document.missing_since(lacking, lack, &view).is_some();
+            for gaps in all_gaps {
+                let wanted = Wanted { table, view, times, lacking, lack, stop };
+                let outcome = gaps.visit(&wanted, Timestamp(0), |_, _| {
+                    assert!(is_missing, "seed {seed}: a surplus lead for {lacking}, {lack:?}");
+                    None
+                });
+                assert!(outcome.is_ok());
+            }
+        }
+
+        // Otherwise a gap that is open could never be closed.
+        let (open, mut retention) = (OpenGaps::of(&document), Retention::default());
+        retention.floor = Commit(COMMITS);
+        Index::ALL.into_iter().for_each(|index| _ = document.prune(index, &retention));
+        let left = OpenGaps::of(&document);
+        assert!(open.0.iter().all(|gap| left.0.contains(gap)), "seed {seed}: forgetting changed a gap");
     }
 }

@@ -31,15 +31,15 @@ impl<F: IndexFormat> IndexStore<F> {
         let noted = |commit| NotedRemoval { index: F::INDEX, commit, version: removal.version };
         let remove = |_: &Removal, ordinal| match effect {
             Effect::EndsRow => {
-                let mut document = self.documents.table.lock(ordinal);
-                let born = document.held(F::INDEX, commit).expect("only a held row is removed").born();
-                document.add_removal(noted(commit));
+                let held = self.documents.table.born_at(ordinal, F::INDEX, commit);
+                let born = held.expect("only a held row is removed");
+                self.documents.remove(ordinal, noted(commit));
                 outcome.end(ordinal, born, commit);
                 outcome.superseded.push((commit, ordinal));
                 outcome.seals.removals.push((commit, removal));
             }
             Effect::KeepsOut { from } => {
-                self.documents.table.lock(ordinal).add_removal(noted(from));
+                self.documents.remove(ordinal, noted(from));
                 outcome.seals.removals.push((from, removal));
             }
         };
@@ -102,8 +102,7 @@ impl SavedRemovals {
             &lacking,
             |(key, _)| **key,
             |(_, removals), ordinal| {
-                let mut document = documents.table.lock(ordinal);
-                removals.iter().for_each(|&removal| document.add_removal(removal));
+                removals.iter().for_each(|&removal| documents.remove(ordinal, removal));
             },
         );
     }

@@ -73,12 +73,7 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     spread(threads, mapped, |file| file.bytes().len() as u64, |file| file.verify_cached());
 
     let retentions = manifests.map(|manifest| manifest.retention.clone());
-    for (index, retention) in retentions.iter() {
-        let mut timeline = manifests[index].timeline.clone();
-        timeline.prune(retention);
-        documents.gaps.follow(index, retention.floor, Some(timeline.held()));
-    }
-    documents.gaps.prune();
+    documents.gaps.reopen(PerIndex::from_fn(|index| (&retentions[index], &manifests[index].timeline)));
     let mut removals = SavedRemovals::default();
     files.iter().for_each(|File { sorted, .. }| removals.extend(sorted.index, &sorted.removals));
     let warm = WarmTombstones::read(&documents.tombstones.cold(), files.iter().map(|file| &file.sorted));

@@ -120,7 +120,7 @@ impl Scoped<'_> {
                 .map(|order| page_with_groups(reader, &parts, since, &order, self.lot(), stop));
             let (page, groups) = page.transpose()?.unwrap_or_default();
             let facets = request.facets.iter().map(facet).collect::<Result<_, _>>()?;
-            let (total, gaps) = (selected.count() as u64, reader.oldest_gaps(request.gaps)?);
+            let (total, gaps) = (selected.count() as u64, reader.try_oldest_gaps(request.gaps, stop)?);
             Ok(places(&page).map(|page| Counted {
                 total,
                 left_out: selected.left_out,

@@ -203,10 +203,22 @@ impl Scoped<'_> {
     }
 
     pub fn get_document(&self, request: &GetDocument) -> Result<DocumentReply, ReadError> {
+        self.try_get_document(request, &|| false)
+    }
+
+    pub fn try_get_document(
+        &self,
+        request: &GetDocument,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<DocumentReply, ReadError> {
         self.with_view(request.view, |reader| {
             let found = reader.find_eligible(request.key.as_slice())?.pop().flatten();
             let document = found.map(|found| (found.fetched(None), found.text()));
-            Ok(DocumentReply { stamps: reader.stamps(), gaps: reader.oldest_gaps(request.gaps)?, document })
+            Ok(DocumentReply {
+                stamps: reader.stamps(),
+                gaps: reader.try_oldest_gaps(request.gaps, stop)?,
+                document,
+            })
         })
     }
 }

@@ -46,6 +46,15 @@ pub struct Born {
     pub follows_a_delete: bool,
 }
 
+/// What makes a document missing from an index.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lack {
+    /// It shows no revision, and another index does.
+    AnyRevision,
+    /// That, or it shows a lower revision than another index.
+    NewestRevision,
+}
+
 /// The most earlier versions, and the most tombstones, that an entry packs: one edit and one delete in each index.
 pub(super) const PACKED_PAST: usize = 3;
 
@@ -115,6 +124,21 @@ impl Document {
         };
         let latest = self.latest(index).filter(|version| version.revision() > revision);
         earlier[start..].iter().chain(latest)
+    }
+
+    /// The index's last remembered version below a revision.
+    pub fn last_version_below(&self, index: Index, revision: Revision) -> Option<&Version> {
+        self.latest(index).filter(|latest| latest.revision() < revision).or_else(|| {
+            let earlier = self.earlier.of(index);
+            earlier[..earlier.partition_point(|version| version.revision() < revision)].last()
+        })
+    }
+
+    /// The index's next remembered version.
+    pub fn version_after(&self, index: Index, version: &Version) -> Option<&Version> {
+        let latest = self.latest(index).filter(|latest| latest.born() > version.born())?;
+        let earlier = self.earlier.of(index);
+        earlier.get(earlier.partition_point(|it| it.born() <= version.born())).or(Some(latest))
     }
 
     /// The last put that won at or before `commit`, even if it has been deleted.
@@ -210,12 +234,16 @@ impl Document {
         })
     }
 
-    /// The shown versions that make the document missing from `index`, if that shows none. Each comes with the revision up
-    /// to which its arrivals don't count.
-    pub fn awaiting(&self, index: Index, view: &View) -> PerIndex<Option<(&Version, Revision)>> {
+    /// The shown versions that make the document missing from `index`. Each comes with the revision up to which its
+    /// arrivals don't count.
+    pub fn awaiting(&self, index: Index, lack: Lack, view: &View) -> PerIndex<Option<(&Version, Revision)>> {
         let (doubted, kept) = (self.doubted(view), self.kept(view));
         let cut = match kept[index] {
-            Some(own) if own.revision() > doubted => return PerIndex::default(),
+            Some(own) if own.revision() > doubted => {
+                let is_awaited =
+                    |it: &&Version| lack == Lack::NewestRevision && it.revision() > own.revision();
+                return kept.map(|other| other.filter(is_awaited).map(|it| (it, own.revision())));
+            }
             Some(_) => doubted,
             // A removal took the index's revisions as a delete would have.
             None => self
@@ -227,9 +255,9 @@ impl Document {
         kept.map(|other| other.filter(|it| it.revision() > doubted).map(|it| (it, cut)))
     }
 
-    /// If `index` shows no version of the document and another does: since when.
-    pub fn missing_since(&self, index: Index, view: &View) -> Option<Timestamp> {
-        self.awaiting(index, view).values().flatten().map(|&(version, cut)| version.since(cut)).min()
+    /// If the document is missing from `index`: since when.
+    pub fn missing_since(&self, index: Index, lack: Lack, view: &View) -> Option<Timestamp> {
+        self.awaiting(index, lack, view).values().flatten().map(|&(version, cut)| version.since(cut)).min()
     }
 
     /// Applies a put, unless it is deleted or its version is no higher than a held or removed one. The commit's deletes must have been

@@ -24,7 +24,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering},
 };
 
-pub use document::{Born, Contender, Document, Joining};
+pub use document::{Born, Contender, Document, Joining, Lack};
 pub use entry::Sighting;
 use entry::{Entry, Locked};
 use key_map::KeyMap;

@@ -36,12 +36,6 @@ impl Document {
         &all[all.partition_point(|it| it.index < index)..all.partition_point(|it| it.index <= index)]
     }
 
-    /// Whether it has a removal and a remembered version, so that the removal may be why some view finds it missing.
-    pub(super) fn is_parted_by_a_removal(&self) -> bool {
-        self.facts.as_ref().is_some_and(|facts| !facts.removals.is_empty())
-            && Index::ALL.into_iter().any(|index| self.latest(index).is_some())
-    }
-
     /// Adds one, in any order. It ends whatever the index held before its commit.
     pub fn add_removal(&mut self, removal: NotedRemoval) {
         let all = &mut self.facts.get_or_insert_default().removals;
@@ -51,7 +45,7 @@ impl Document {
 
     /// The commit of the index's first removal after a version's birth. The version had ended by then.
     #[inline]
-    pub(super) fn removed_by(&self, index: Index, version: &Version) -> Option<Commit> {
+    pub fn removed_by(&self, index: Index, version: &Version) -> Option<Commit> {
         self.removals(index).iter().map(|it| it.commit).find(|&commit| commit > version.born())
     }
 

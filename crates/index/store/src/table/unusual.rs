@@ -23,8 +23,6 @@ pub struct Unusual {
     pub with_doubts: OrdinalSet,
     /// Those of which some view withholds a remembered version.
     pub doubted: OrdinalSet,
-    /// Those that a doubt or a removal may have made missing from an index. The gaps know of neither.
-    pub parted: OrdinalSet,
     /// Those that await an admin's word, by all that has been noted.
     pub withheld: CountedSet,
     /// The same, for a doubt that stands for a seal of an earlier release.
@@ -50,7 +48,6 @@ impl Unusual {
         self.recently_sealed.set(ordinal, is_recent);
         self.with_doubts.set(ordinal, document.doubt_facts() > 0);
         self.doubted.set(ordinal, document.has_doubted_version());
-        self.parted.set(ordinal, document.is_parted_by_a_doubt() || document.is_parted_by_a_removal());
         let at_work = || document.doubts_at_work(&all_noted());
         let is_withheld = document.has_facts() && at_work().next().is_some();
         self.withheld.set(ordinal, is_withheld);

@@ -29,9 +29,10 @@ pub struct Eligibility<'a> {
 }
 
 impl<'a> Eligibility<'a> {
-    pub fn new(reader: &'a Reader<'a>, request: &Gather) -> Self {
+    pub fn new(reader: &'a Reader<'a>, request: &Gather, stop: &dyn Fn() -> bool) -> Result<Self, Stopped> {
         let needs = reader.needs(request);
-        Self { reader, needs, scarcity: reader.scarcity(reader.store.config.scarce_documents, needs) }
+        let scarcity = reader.scarcity(reader.store.config.scarce_documents, needs, stop)?;
+        Ok(Self { reader, needs, scarcity })
     }
 
     /// Calls `search` for each pass of a stage that is exact, and has no conditions.

@@ -3,55 +3,82 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tidemark_core::{Index, PerIndex, Timestamp, View, Waiver};
 use tidemark_requests::{Gap, GapsWanted, OldestGaps};
+use tidemark_segment::Stopped;
 
-use super::{Halt, Reader};
+use super::{Halt, Reader, check};
 use crate::{
     gaps::Wanted,
     store::with_index,
-    table::{Document, Ordinal},
+    table::{Document, Lack, Ordinal},
 };
 
 /// Enough for a few gateways, each a commit or two apart, and for both of a search's rounds.
 const REMEMBERED_VIEWS: usize = 16;
+const WAIT_BETWEEN_CHECKS: Duration = Duration::from_millis(2);
 
 type Question = (View, GapsWanted);
 type Oldest = Arc<PerIndex<BTreeSet<(Timestamp, Ordinal)>>>;
+type Slot = Arc<Mutex<Option<Oldest>>>;
 
 /// The oldest gaps do not depend on the query, and searches that arrive together share their view.
 #[derive(Default)]
-pub struct RecentViews(Mutex<VecDeque<(Question, Oldest)>>);
+pub struct RecentViews(Mutex<VecDeque<(Question, Slot)>>);
 
 impl RecentViews {
-    fn get_or(&self, question: Question, work_out: impl FnOnce() -> Oldest) -> Oldest {
-        let known = self.0.lock().iter().find(|entry| entry.0 == question).map(|entry| entry.1.clone());
-        known.unwrap_or_else(|| {
-            // If the view expires meanwhile this may be wrong, but then nobody gets an answer at it again.
-            let answer = work_out();
-            let mut recent = self.0.lock();
+    /// One search works out the answer while the others wait. If that one is stopped, the next takes over.
+    fn get_or(
+        &self,
+        question: Question,
+        stop: &dyn Fn() -> bool,
+        work_out: impl FnOnce() -> Result<Oldest, Stopped>,
+    ) -> Result<Oldest, Stopped> {
+        let mut recent = self.0.lock();
+        let known = recent.iter().find(|entry| entry.0 == question).map(|entry| entry.1.clone());
+        let slot = known.unwrap_or_else(|| {
             recent.truncate(REMEMBERED_VIEWS - 1);
-            recent.push_front((question, answer.clone()));
-            answer
-        })
+            recent.push_front((question, Arc::default()));
+            recent[0].1.clone()
+        });
+        drop(recent);
+        let mut answer = loop {
+            match slot.try_lock_for(WAIT_BETWEEN_CHECKS) {
+                Some(answer) => break answer,
+                None => check(stop)?,
+            }
+        };
+        match &*answer {
+            Some(known) => Ok(known.clone()),
+            // If the view expires meanwhile this may be wrong, but then nobody gets an answer at it again.
+            None => Ok(answer.insert(work_out()?).clone()),
+        }
     }
 }
 
 impl Reader<'_> {
-    pub fn missing_from(&self, lacking: Index) -> Wanted<'_> {
+    pub fn missing_from<'a>(&'a self, lacking: Index, lack: Lack, stop: &'a dyn Fn() -> bool) -> Wanted<'a> {
         let times = self.stamps().map(|stamp| stamp.time);
-        Wanted { table: &self.documents.table, view: self.view, times, lacking }
+        Wanted { table: &self.documents.table, view: self.view, times, lacking, lack, stop }
     }
 
     pub fn oldest_gaps(&self, wanted: GapsWanted) -> Result<OldestGaps, Halt> {
+        self.try_oldest_gaps(wanted, &|| false)
+    }
+
+    pub fn try_oldest_gaps(&self, wanted: GapsWanted, stop: &dyn Fn() -> bool) -> Result<OldestGaps, Halt> {
         let count = usize::from(wanted.tolerated) + 1;
+        let find = |index| {
+            let missing = self.missing_from(index, Lack::AnyRevision, stop);
+            self.find_oldest(&missing, wanted.waivers[index], count)
+        };
+        let question = (self.view, GapsWanted { with_ids: false, ..wanted });
         let oldest =
-            self.store.recent_views.get_or((self.view, GapsWanted { with_ids: false, ..wanted }), || {
-                Arc::new(PerIndex::from_fn(|index| self.find_oldest(index, wanted.waivers[index], count)))
-            });
+            self.store.recent_views.get_or(question, stop, || PerIndex::try_from_fn(find).map(Arc::new))?;
         let describe = |&(since, ordinal)| {
             let is_named = wanted.with_ids && !self.is_document_walled(ordinal);
             Ok(Gap { since, id: is_named.then(|| self.id(ordinal)).transpose()?.map(Into::into) })
@@ -62,15 +89,16 @@ impl Reader<'_> {
     /// It never looks at the bulk of the waived documents, of which there may be millions.
     fn find_oldest(
         &self,
-        index: Index,
+        wanted: &Wanted<'_>,
         waiver: Option<Waiver>,
         count: usize,
-    ) -> BTreeSet<(Timestamp, Ordinal)> {
+    ) -> Result<BTreeSet<(Timestamp, Ordinal)>, Stopped> {
         let mut oldest = BTreeSet::new();
-        let mut check = |since, ordinal| {
+        // A document counts by its own time, whichever of its leads comes first.
+        let mut check = |_, ordinal| {
             let document = self.documents.table.lock(ordinal);
-            if document.missing_since(index, &self.view) == Some(since)
-                && !self.is_waived(&document, index, waiver)
+            if let Some(since) = document.missing_since(wanted.lacking, wanted.lack, &self.view)
+                && !self.is_waived(&document, wanted, waiver)
             {
                 oldest.insert((since, ordinal));
             }
@@ -79,21 +107,27 @@ impl Reader<'_> {
             }
             oldest.last().filter(|_| oldest.len() == count).map(|last| Timestamp(last.0.0 - 1))
         };
-        let (gaps, wanted) = (&self.documents.gaps, self.missing_from(index));
         let mut from = Timestamp(0);
-        if let Some(Waiver { through, .. }) = waiver {
-            gaps.visit_after_deletes(&wanted, through, &mut check);
-            from = from.max(through.plus_millis(1));
+        if let Some(waiver) = waiver {
+            self.documents.gaps.visit_escapes(wanted, waiver, &mut check)?;
+            from = from.max(waiver.through.plus_millis(1));
         }
-        gaps.visit(&wanted, from, check);
-        oldest
+        self.documents.gaps.visit(wanted, from, check)?;
+        Ok(oldest)
     }
 
     /// `since` can be too early to show that a seal has left only revisions from after the waiver. And a seal or a doubt
     /// after the waiver may be what made the document missing, unless the index had no revision for it to take.
-    pub fn is_waived(&self, document: &Document, lacking: Index, waiver: Option<Waiver>) -> bool {
+    pub fn is_waived(&self, document: &Document, wanted: &Wanted<'_>, waiver: Option<Waiver>) -> bool {
+        let &Wanted { lacking, lack, .. } = wanted;
         waiver.is_some_and(|Waiver { through, granted_at }| {
-            let versions = document.awaiting(lacking, &self.view);
+            // No seal or doubt has a part in the lack of a later revision.
+            if document.unsealed(&self.view)[lacking].is_some() {
+                return document
+                    .missing_since(lacking, lack, &self.view)
+                    .is_some_and(|since| since <= through);
+            }
+            let versions = document.awaiting(lacking, lack, &self.view);
             let came_in_time =
                 versions.values().flatten().any(|&(it, cut)| it.since_at_the_latest(cut) <= through);
             // An earlier release has erased a veiled text, and nothing shows since when that was hidden.

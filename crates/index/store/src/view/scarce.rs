@@ -14,17 +14,21 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Index, PerIndex, Timestamp};
+use tidemark_segment::Stopped;
 
-use super::{Pinned, Reader, needs::Needs};
+use super::{Pinned, Reader, check, needs::Needs};
 use crate::{
     formats::IndexFormat,
+    gaps::NO_MORE,
     segment::{self, Segment},
     store::with_index,
-    table::Ordinal,
+    table::{Lack, Ordinal},
 };
 
 /// A stage whose own index holds no more than this many times the limit does as well in one pass.
 const PLENTY: usize = 4;
+/// About a millisecond of work.
+const DOCUMENTS_BETWEEN_CHECKS: usize = 1 << 12;
 
 /// Which documents a pass of a stage collects. Each names the indexes that lack plenty.
 #[derive(Clone, Copy)]
@@ -90,7 +94,12 @@ impl<F> Pinned<F> {
 
 impl Reader<'_> {
     /// Nothing, unless one index holds at most `few` documents and another far more.
-    pub(super) fn scarcity(&self, few: usize, needs: Needs) -> Option<Scarcity> {
+    pub(super) fn scarcity(
+        &self,
+        few: usize,
+        needs: Needs,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Option<Scarcity>, Stopped> {
         let enough = PLENTY * few + 1;
         let rows = |index| -> usize {
             with_index!(self, index, |pinned| pinned
@@ -101,7 +110,7 @@ impl Reader<'_> {
                 .sum())
         };
         if rows(Index::Keyword).max(rows(Index::Dense)) < enough {
-            return None;
+            return Ok(None);
         }
         let real_tokens = || self.token.held_rows(false);
         let counts = PerIndex::from_fn(|index| match index {
@@ -112,9 +121,9 @@ impl Reader<'_> {
             }
             _ => with_index!(self, index, |pinned| pinned.count_up_to(enough)),
         });
-        let smallest = Index::ALL.into_iter().min_by_key(|&index| counts[index])?;
+        let smallest = Index::ALL.into_iter().min_by_key(|&index| counts[index]).unwrap_or(Index::Keyword);
         if counts[smallest] > few || counts.keyword.max(counts.dense) < enough {
-            return None;
+            return Ok(None);
         }
         let mut rare = match smallest {
             Index::Token if needs.real_tokens => real_tokens()
@@ -122,15 +131,21 @@ impl Reader<'_> {
                 .collect(),
             _ => with_index!(self, smallest, |pinned| pinned.ordinals()),
         };
-        let lacks_plenty = PerIndex::from_fn(|index| {
-            let lacked = (counts[index] + few >= enough).then(|| self.lacked_by(index, few, needs)).flatten();
-            lacked.map(|lacked| rare.extend(lacked)).is_none()
-        });
-        Some(Scarcity { lacks_plenty, is_large: counts.map(|&count| count == enough), rare })
+        let lacks_plenty = PerIndex::try_from_fn(|index| {
+            let lacked = (counts[index] + few >= enough).then(|| self.lacked_by(index, few, needs, stop));
+            Ok(lacked.transpose()?.flatten().map(|lacked| rare.extend(lacked)).is_none())
+        })?;
+        Ok(Some(Scarcity { lacks_plenty, is_large: counts.map(|&count| count == enough), rare }))
     }
 
     /// The documents that another index has and this one lacks, unless there are more than `most`.
-    fn lacked_by(&self, index: Index, most: usize, needs: Needs) -> Option<BTreeSet<Ordinal>> {
+    fn lacked_by(
+        &self,
+        index: Index,
+        most: usize,
+        needs: Needs,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Option<BTreeSet<Ordinal>>, Stopped> {
         let mut lacked = BTreeSet::new();
         let mut are_too_many = |ordinal| {
             let document = self.documents.table.sight(ordinal, &self.view);
@@ -141,13 +156,19 @@ impl Reader<'_> {
             }
             lacked.len() > most
         };
-        if self.maybe_unusable(index, needs).any(&mut are_too_many) {
-            return None;
+        for (count, ordinal) in (1_usize..).zip(self.maybe_unusable(index, needs)) {
+            if count.is_multiple_of(DOCUMENTS_BETWEEN_CHECKS) {
+                check(stop)?;
+            }
+            if are_too_many(ordinal) {
+                return Ok(None);
+            }
         }
-        self.documents.gaps.visit(&self.missing_from(index), Timestamp(0), |_, ordinal| {
-            are_too_many(ordinal).then_some(Timestamp(-1))
-        });
-        (lacked.len() <= most).then_some(lacked)
+        let missing = self.missing_from(index, Lack::AnyRevision, stop);
+        self.documents
+            .gaps
+            .visit(&missing, Timestamp(0), |_, ordinal| are_too_many(ordinal).then_some(NO_MORE))?;
+        Ok((lacked.len() <= most).then_some(lacked))
     }
 }
 

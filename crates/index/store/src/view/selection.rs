@@ -16,8 +16,9 @@ use tidemark_text::Query;
 
 use super::{Reader, check, needs::Needs};
 use crate::{
+    gaps::NO_MORE,
     segment::{self, Location},
-    table::Ordinal,
+    table::{Lack, Ordinal},
 };
 
 /// Documents that are looked up together, between two checks for a stop.
@@ -58,7 +59,8 @@ impl Reader<'_> {
         }
         // An old match that an index still lacks will be new when it arrives, so it counts as left out.
         let mut wanted = new.clone();
-        for suspect in self.suspects(selection.same_revision, u32::MAX as usize).into_iter().flatten() {
+        for suspect in self.suspects(selection.same_revision, u32::MAX as usize, stop)?.into_iter().flatten()
+        {
             wanted.grow_and_insert(suspect.0 as usize);
         }
         let mut selected = self.select_among(self.rows_of(&wanted), selection, stop)?;
@@ -150,7 +152,7 @@ impl Reader<'_> {
             Selected { rows: self.matching(held, selection, stop)?, left_out: PerIndex::default() };
         let (table, segments) = (&self.documents.table, &self.keyword.snapshot.segments);
         let same_revision = selection.same_revision;
-        if let Some(suspects) = self.suspects(same_revision, selected.count() / SUSPECT_COST) {
+        if let Some(suspects) = self.suspects(same_revision, selected.count() / SUSPECT_COST, stop)? {
             for batch in suspects.chunks(BATCH) {
                 check(stop)?;
                 batch.iter().for_each(|&ordinal| table.prefetch(ordinal));
@@ -296,7 +298,12 @@ impl Reader<'_> {
     }
 
     /// Includes every ineligible document that the keyword index holds. Nothing, if there are more than `most`.
-    fn suspects(&self, same_revision: bool, most: usize) -> Option<Vec<Ordinal>> {
+    fn suspects(
+        &self,
+        same_revision: bool,
+        most: usize,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Option<Vec<Ordinal>>, Stopped> {
         let unusual = &self.documents.table.unusual;
         let revised =
             (same_revision || self.screen.is_some()).then(|| unusual.revised.members()).into_iter().flatten();
@@ -304,12 +311,16 @@ impl Reader<'_> {
         let mut suspects =
             Vec::from_iter(sealed.into_iter().chain(revised).chain(unusual.doubted.members()).take(most + 1));
         for index in [Index::Dense, Index::Token] {
-            self.documents.gaps.visit(&self.missing_from(index), Timestamp(0), |_, ordinal| {
-                suspects.push(ordinal);
-                (suspects.len() > most).then_some(Timestamp(-1))
-            });
+            self.documents.gaps.visit(
+                &self.missing_from(index, Lack::AnyRevision, stop),
+                Timestamp(0),
+                |_, ordinal| {
+                    suspects.push(ordinal);
+                    (suspects.len() > most).then_some(NO_MORE)
+                },
+            )?;
         }
-        (suspects.len() <= most).then_some(suspects)
+        Ok((suspects.len() <= most).then_some(suspects))
     }
 
     fn remove_if_ineligible(&self, location: Location, same_revision: bool, selected: &mut Selected) {

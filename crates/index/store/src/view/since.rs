@@ -12,7 +12,10 @@ use tidemark_core::{Commit, Commits, Index};
 use tidemark_segment::Stopped;
 
 use super::{Pinned, Reader, check};
-use crate::{store::with_index, table::Ordinal};
+use crate::store::with_index;
+
+/// A few milliseconds of work.
+const DOCUMENTS_BETWEEN_CHECKS: usize = 1 << 14;
 
 impl Reader<'_> {
     /// The ordinals of the new documents, eligible or not.
@@ -22,8 +25,16 @@ impl Reader<'_> {
         for index in Index::ALL {
             with_index!(self, index, |pinned| pinned.add_new(since[index], &mut new, stop))?;
         }
-        let is_back = |&ordinal: &Ordinal| table.lock(ordinal).was_released_since(since.keyword, &self.view);
-        new.extend(table.unusual.doubted.members().filter(is_back).map(|ordinal| ordinal.0 as usize));
+        if self.documents.last_release() > since.keyword {
+            for (count, ordinal) in table.unusual.doubted.members().enumerate() {
+                if count % DOCUMENTS_BETWEEN_CHECKS == 0 {
+                    check(stop)?;
+                }
+                if table.lock(ordinal).was_released_since(since.keyword, &self.view) {
+                    new.grow_and_insert(ordinal.0 as usize);
+                }
+            }
+        }
         Ok(new)
     }
 }

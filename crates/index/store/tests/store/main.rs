@@ -28,6 +28,7 @@ mod retention;
 mod rot;
 mod rows;
 mod scenarios;
+mod stalls;
 mod stamps;
 mod stress;
 mod tombstones;
