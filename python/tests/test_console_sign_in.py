@@ -33,7 +33,7 @@ def folder(tmp_path_factory):
 
 
 def token(folder, **claims):
-    claims = {"iss": "firm", "aud": "tidemark", "exp": time.time() + 3600} | claims
+    claims = {"iss": "firm", "aud": "tidemark", "exp": time.time() + 3600, "tidemark_filter": {}} | claims
     message = folder / "message"
     message.write_text(".".join(encoded(json.dumps(part).encode()) for part in [{"alg": "EdDSA"}, claims]))
     signature = output("openssl", "pkeyutl", "-sign", "-rawin", "-inkey", folder / "key.pem", "-in", message)

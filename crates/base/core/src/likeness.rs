@@ -35,8 +35,20 @@ impl Filter {
                 Condition::Range(low, high) => {
                     stored.iter().any(|it| Between::new(low, high).may_contain(it))
                 }
-                _ => condition.met_by(&stored).is_some(),
+                Condition::Not(filter) => !filter.surely_matches(fields),
+                Condition::Any(filters) => filters.iter().any(|filter| filter.may_match(fields)),
+                Condition::Words(_) | Condition::Exists => condition.met_by(&stored).is_some(),
             }
+        })
+    }
+
+    /// Whether the fields match however the values in doubt are read. This is a wall's test: `m-7` is not surely the matter
+    /// `M-7`, and not surely another one.
+    pub fn surely_matches(&self, fields: &Map<String, Value>) -> bool {
+        self.0.iter().all(|(name, condition)| match condition {
+            Condition::Not(filter) => !filter.may_match(fields),
+            Condition::Any(filters) => filters.iter().any(|filter| filter.surely_matches(fields)),
+            _ => condition.met_by(&fields.get(name).map(Scalar::all_of).unwrap_or_default()).is_some(),
         })
     }
 }

@@ -103,10 +103,25 @@ impl<'f> Sought<'f> {
         !self.compounds.is_empty()
     }
 
+    /// Finds what [`Filter::may_match`] does.
     pub(crate) fn or_in_doubt(self) -> Self {
         let fields =
             self.fields.into_iter().map(|(name, terms)| (name, SoughtTerms::OrInDoubt(terms.into())));
-        Self { fields: fields.collect(), ..self }
+        Self { fields: fields.collect(), ..self }.with_inner(Self::surely, Self::or_in_doubt)
+    }
+
+    /// Finds what [`Filter::surely_matches`] does.
+    pub fn surely(self) -> Self {
+        self.with_inner(Self::or_in_doubt, Self::surely)
+    }
+
+    /// Changes the filters inside each `$not`, and each `$any`.
+    fn with_inner(self, of_not: fn(Self) -> Self, of_any: fn(Self) -> Self) -> Self {
+        let compounds = self.compounds.into_iter().map(|compound| match compound {
+            Compound::Not(inner) => Compound::Not(of_not(inner)),
+            Compound::Any(each) => Compound::Any(each.into_iter().map(of_any).collect()),
+        });
+        Self { compounds: compounds.collect(), ..self }
     }
 }
 

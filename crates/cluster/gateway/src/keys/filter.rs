@@ -4,6 +4,7 @@ use std::{str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use tidemark_api::{SearchFilter, json_problem};
+use tidemark_core::Filter;
 use tidemark_wire::shard::Wall;
 
 use crate::ranking::{check_new_filter, ordered_filter};
@@ -27,7 +28,11 @@ impl KeyFilter {
     }
 
     pub(crate) fn passes(&self, fields: &str) -> bool {
-        self.filter.0.matches_json(fields)
+        Filter::try_read_fields(fields).is_some_and(|fields| self.filter.0.surely_matches(&fields))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.filter.0.0.is_empty()
     }
 }
 

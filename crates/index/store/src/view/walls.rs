@@ -135,7 +135,7 @@ impl Store {
         };
         let known = last.as_ref().map_or(&[][..], |last| &last.hidden);
         let find = |segment| known.iter().find(|it| it.segment.as_ptr() == Arc::as_ptr(segment));
-        let sought = Sought::new(&filter, &|| false);
+        let sought = Sought::new(&filter, &|| false).surely();
         let hidden = segments.iter().map(|segment| match find(segment) {
             Some(known) => Ok(known.clone()),
             None => Hidden::of(segment, &sought).map(Arc::new),

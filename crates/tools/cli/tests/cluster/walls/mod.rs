@@ -95,6 +95,35 @@ async fn a_colleagues_receipt_and_cursor_show_nothing_from_behind_the_wall() {
 }
 
 #[tokio::test]
+async fn a_wall_hides_other_spellings_of_what_it_excludes() {
+    let (mut cluster, desk) = (start().await, Desk::new());
+    let mut walled = Vec::new();
+    for (number, filter) in [
+        NOT_M7,
+        r#"{"$not":{"$any":[{"matter":"M-7"},{"matter":"M-8"}]}}"#,
+        r#"{"$any":[{"$not":{"matter":"M-7"}},{"rank":99}]}"#,
+        r#"{"$not":{"$not":{"matter":["M-1","M-70"]}}}"#,
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let secret =
+            add_key(&cluster, &desk, &format!("--name {number} --role search --filter {filter}")).await;
+        walled.push(holder(&cluster, &secret));
+    }
+    restart_with(&mut cluster, [keys_of(&desk)]).await;
+    let matters = ["M-1", "m-7", "M\u{2013}7", "M-1, M-7", "M-70"];
+    let filings =
+        Vec::from_iter(matters.into_iter().zip(ranked(0..5)).map(|(it, filing)| in_matter(it, filing)));
+    let request = json!({"session": cluster.load(&filings).await, "receipt": true});
+    let cited = cluster.search(request.clone()).await;
+    for caller in &walled {
+        assert_eq!(ids(&caller.search(request.clone()).await), names([0, 4]));
+        assert_eq!(ids(&open(caller, &cited).await), names([0, 4]));
+    }
+}
+
+#[tokio::test]
 async fn a_receipt_of_a_search_that_began_from_a_walled_filing_does_not_tell_of_it() {
     let (cluster, _desk, ann) = with_walled_analyst().await;
     let filings = [

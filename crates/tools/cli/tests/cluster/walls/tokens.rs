@@ -12,7 +12,10 @@ use aws_lc_rs::{
     rsa::{self, KeySize},
     signature::{self, EcdsaKeyPair, Ed25519KeyPair, KeyPair},
 };
-use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use base64::{
+    Engine,
+    engine::general_purpose::{URL_SAFE, URL_SAFE_NO_PAD},
+};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -82,8 +85,8 @@ fn now() -> u64 {
 }
 
 fn claims(extra: Value) -> String {
-    with(json!({"iss": "https://id.test", "aud": ["tidemark"], "sub": "ann", "exp": now() + 3600}), extra)
-        .to_string()
+    let usual = json!({"iss": "https://id.test", "aud": ["tidemark"], "sub": "ann", "exp": now() + 3600});
+    with(with(usual, json!({"tidemark_filter": {}})), extra).to_string()
 }
 
 fn options(jwks: String) -> [String; 3] {
@@ -99,6 +102,12 @@ async fn a_token_searches_behind_its_filter_and_is_never_the_key_of_its_name() {
         Signer::edwards(),
     ];
     let mut set = Vec::from_iter(signers.iter().map(|signer| signer.jwk("one")));
+    for (signer, number) in signers.iter().zip(["n", "y", "x"]) {
+        let mut jwk = signer.jwk("java");
+        let digits = URL_SAFE_NO_PAD.decode(jwk[number].as_str().unwrap()).unwrap();
+        jwk[number] = URL_SAFE.encode([&[0], &digits[..]].concat()).into();
+        set.push(jwk);
+    }
     set.extend([json!({"kty": "oct", "k": encoded("shared"), "kid": "one"}), json!({"kty": "new"})]);
     desk.write("jwks.json", [json!({"keys": set})]);
     let key = add_key(&cluster, &desk, "--name ann --role search").await;
@@ -112,11 +121,11 @@ async fn a_token_searches_behind_its_filter_and_is_never_the_key_of_its_name() {
             ids(&holder(&cluster, &signer.token(id, claims)).search(session.clone()).await)
         };
         assert_eq!(found(Some("one"), &walled).await, names([0, 2]));
+        assert_eq!(found(Some("java"), &walled).await, names([0, 2]));
         assert_eq!(found(None, &claims(json!({}))).await, names(0..3));
     }
     let signer = &signers[2];
-    let twice =
-        claims(json!({})).replacen('{', r#"{"tidemark_filter":{"$not":{"rank":0},"$not":{"rank":1}},"#, 1);
+    let twice = claims(json!({})).replacen("{}", r#"{"$not":{"rank":0},"$not":{"rank":1}}"#, 1);
     assert_eq!(ids(&holder(&cluster, &signer.token(None, &twice)).search(session.clone()).await), names([2]));
 
     let (person, key) = (holder(&cluster, &signer.token(None, &walled)), holder(&cluster, &key));
@@ -125,6 +134,8 @@ async fn a_token_searches_behind_its_filter_and_is_never_the_key_of_its_name() {
         with(me, json!({"expires": null})),
         json!({"name": "ann", "by": "token", "roles": ["search"], "walled": true})
     );
+    let unwalled = holder(&cluster, &signer.token(None, &claims(json!({}))));
+    assert_eq!(unwalled.get("/v1/me").await.unwrap()["walled"], false);
     person.try_write("keyword", json!({"ops": []})).await.unwrap_err().assert(
         403,
         "forbidden",
@@ -142,7 +153,7 @@ async fn a_token_searches_behind_its_filter_and_is_never_the_key_of_its_name() {
     let log = audit_log(&cluster);
     assert!(log.contains("caller{token=ann}: audit: read") && !log.contains("about to delete"), "{log}");
 
-    let null_filter = claims(json!({})).replacen('{', r#"{"tidemark_filter":null,"#, 1);
+    let null_filter = claims(json!({})).replacen("{}", "null", 1);
     let shared = hmac::Key::new(hmac::HMAC_SHA256, b"shared");
     let mut altered = Vec::from_iter(signer.token(None, &walled).split('.').map(String::from));
     altered[1] = encoded(claims(json!({})));
@@ -164,6 +175,7 @@ async fn a_token_searches_behind_its_filter_and_is_never_the_key_of_its_name() {
         (json!({"iss": null}), "`iss`"),
         (json!({"aud": "mail"}), "`aud`"),
         (json!({"aud": null}), "`aud`"),
+        (json!({"tidemark_filter": null}), "no claim `tidemark_filter`"),
         (json!({"tidemark_filter": NOT_M7}), "claims are wrong"),
         (json!({"tidemark_filter": {"matter": {"not": "M-7"}}}), "claims are wrong"),
     ] {
