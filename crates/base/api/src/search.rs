@@ -225,9 +225,9 @@ pub struct SearchResponse {
     /// Why the search may have found nothing by mistake. Show these wherever its hits or its total are shown.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<Warning>,
-    /// The fields of the filings that `like` and `cites` name. Only a receipt keeps them.
+    /// The filings that `like` and `cites` name, in that order. Only a receipt keeps them.
     #[serde(skip)]
-    pub sources: Vec<String>,
+    pub sources: Vec<Hit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -9,6 +9,8 @@ use tidemark_core::{
     Cause, Digest, DocKey, Doubt, Revision, Sealing, Settled, limits::MAX_REVISION, short_hash,
 };
 
+use crate::receipts::nonce_of_whole_release;
+
 /// A filing as an admin sees it listed.
 #[derive(Clone, Copy, Debug)]
 pub struct Case<'a> {
@@ -61,9 +63,12 @@ impl Case<'_> {
         Some(Settlement { sealed: None, withheld, released })
     }
 
-    /// Shows all that is not sealed.
+    /// Shows all that is not sealed. It is recorded for each rule, so that receipts show their texts too.
     pub fn release_whole(&self) -> Settlement {
-        let released = self.doubts.iter().map(|it| Settled::release(self.key, it.nonce)).collect();
+        let orders = BTreeSet::from_iter(self.doubts.iter().filter_map(|it| it.cause.order()));
+        let nonces =
+            self.doubts.iter().map(|it| it.nonce).chain(orders.into_iter().map(nonce_of_whole_release));
+        let released = nonces.map(|nonce| Settled::release(self.key, nonce)).collect();
         Settlement { released, ..Settlement::default() }
     }
 

@@ -6,19 +6,19 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::try_join;
-use tidemark_api::{ApiError, SearchResponse, Warning, WarningCode};
+use tidemark_api::{ApiError, Hit, SearchResponse, Warning, WarningCode};
 use tidemark_core::{Commits, DocKey, FieldRoles, Index, View, limits::MAX_CANDIDATES};
 use tidemark_text::{FieldName, FieldQuery, Query, Syntax, citations_in, for_each_word};
 use tidemark_vector::Vectors;
 use tidemark_wire::shard::{Content, Fetch, LookUp};
 
 use super::{
-    attempt::{Attempt, answer},
+    attempt::{Attempt, answer, hit},
     roles::roles_at,
 };
 use crate::{
     error::{check_at_most, not_found},
-    ranking::Plan,
+    ranking::{Plan, Ranked},
     view::Failure,
 };
 
@@ -55,16 +55,10 @@ impl Attempt<'_> {
         }
         if let Some(key) = plan.cites {
             let roles = roles_at(self.views, &self.pin).await?;
-            let [filing] = &self
-                .pin
-                .ask_by_key([key].into_iter(), |keys| Fetch { view, keys, snippets: None })
-                .await?[..]
-            else {
-                unreachable!("a shard answers for every key")
-            };
-            let fields = &filing.as_ref().ok_or_else(|| no_such_filing("cites"))?.fields;
-            sources.push(fields.to_string());
-            let [values] = tidemark_fields::values_of(fields, [&roles.citation]);
+            let found = self.pin.ask_by_key([key].into_iter(), |keys| Fetch { view, keys, snippets: None });
+            let filing = found.await?.remove(0).ok_or_else(|| no_such_filing("cites"))?;
+            sources.push(hit(&Ranked::of(key), filing.clone(), false));
+            let [values] = tidemark_fields::values_of(&filing.fields, [&roles.citation]);
             let citations =
                 Vec::from_iter(values.iter().flat_map(|value| citations_in(value)).take(MOST_CITATIONS + 1));
             check_at_most("the filing of `cites`", citations.len(), MOST_CITATIONS, "citations")?;
@@ -140,8 +134,8 @@ impl Attempt<'_> {
         Ok(Some(Warning { code: WarningCode::UnknownSince, field: None, message: message.into() }))
     }
 
-    /// Returns the filing's fields.
-    async fn aim_at_likes(&self, plan: &mut Plan, view: View, key: DocKey) -> Result<String, Failure> {
+    /// Returns the filing.
+    async fn aim_at_likes(&self, plan: &mut Plan, view: View, key: DocKey) -> Result<Hit, Failure> {
         let (_, filing) = self.pin.get_document(view, Some(key), self.pin.gaps_wanted()).await?;
         let (filing, text) = filing.ok_or_else(|| no_such_filing("like"))?;
         let query = Arc::new(self.telling_words(&text[..text.floor_char_boundary(READ_BYTES)]).await?);
@@ -155,7 +149,7 @@ impl Attempt<'_> {
         plan.query = Some(query);
         // The filing itself takes no candidate's place.
         plan.candidates = (plan.candidates + 1).min(MAX_CANDIDATES as u32);
-        Ok(filing.fields.to_string())
+        Ok(hit(&Ranked::of(key), filing, false))
     }
 
     /// The words that the text uses often, and few filings do.

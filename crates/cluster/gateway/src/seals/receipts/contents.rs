@@ -7,7 +7,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{
     ApiError, CheckResponse, CheckedCitation, Hit, SearchRequest, SearchResponse, Stage, Stages, Unchecked,
 };
-use tidemark_core::PutStamp;
+use tidemark_core::{PerIndex, PutStamp, Revision};
 use tidemark_env::Env;
 use tidemark_wire::receipts::ReceiptKey;
 use tokio::{
@@ -64,9 +64,12 @@ pub struct Contents<Hits, Figures = Stages, Check = Findings> {
     /// The mark of the wall that its caller was behind.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wall: Option<u128>,
-    /// The fields that the filings of `like` and `cites` had, for a wall to test.
+    /// The fields that the filings of `like` and `cites` had, for walls and rules to test.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<String>,
+    /// Their revisions, and their keyword rows' stamps. Receipts of 0.6.0 and earlier have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub source_puts: Vec<(PerIndex<Revision>, PutStamp)>,
     /// Only a check has these. Its `hits` are the filings that they name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub findings: Option<Check>,
@@ -151,20 +154,23 @@ impl Issuer {
     async fn close(
         self,
         env: &Env,
-        (hits, sources, findings): (&[Hit], Vec<String>, Option<Box<RawValue>>),
+        (hits, sources, findings): (&[Hit], Vec<Hit>, Option<Box<RawValue>>),
         stages: &mut Stages,
         era: u64,
     ) -> Result<String, ApiError> {
         let Self { request, max_staleness_ms, wall, deadline, key, backlog } = self;
         let judged = Judged::now(*stages, None, max_staleness_ms);
         let stamps = Vec::from_iter(hits.iter().map(|hit| hit.stamp));
+        let source_puts = Vec::from_iter(sources.iter().map(|it| (it.revisions, it.stamp)));
+        let sources = Vec::from_iter(sources.iter().map(|it| it.fields.json().into()));
         let hits = to_raw_value(hits).expect("an answer is plain data");
         let bytes = [&hits, &request].into_iter().chain(&findings).map(|json| json.get().len()).sum();
         let ending = |stages| format!("{}}}", to_raw_value(&stages).expect("an answer is plain data"));
         let longest = stages.map(|stage| Stage { staleness_ms: u64::MAX, ..*stage });
         let end_bytes = ending(longest).len();
         let begin = move || {
-            let contents = Contents { request, hits, stamps, era, wall, sources, findings, stages: () };
+            let contents =
+                Contents { request, hits, stamps, era, wall, sources, source_puts, findings, stages: () };
             let json = serde_json::to_vec(&contents).expect("an answer is plain data");
             Unfinished::new(json.strip_suffix(b"null}").expect("the stages come last"), end_bytes)
         };

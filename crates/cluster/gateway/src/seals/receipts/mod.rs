@@ -5,6 +5,7 @@
 
 mod contents;
 mod envelope;
+mod findings;
 mod opening;
 mod ring;
 mod search;

@@ -3,17 +3,19 @@
 //! Deletes and withholdings bind in every view at once, but a view that lags lacks the latest releases and puts. If those may
 //! bring a hit back, it is judged again in a view that has all that was acknowledged.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use futures::future::try_join;
-use tidemark_api::{ApiError, CheckedCitation, Hit, OpenedReceipt, ReceiptRequest, Stage, Stages};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, PerIndex, PutStamp, Timestamp};
+use tidemark_api::{ApiError, Fields, Hit, OpenedReceipt, ReceiptRequest, Stage, Stages};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, PerIndex, PutStamp, Revision, Timestamp};
+use tidemark_env::Env;
 use tidemark_seals::{LaterRules, Orders};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
 use tokio::time::timeout_at;
 
 use super::{
     contents::{Contents, read},
+    findings::add_findings,
     search::{sources, stated, without_sources},
 };
 use crate::{
@@ -21,15 +23,57 @@ use crate::{
     error::overloaded,
     gateway::Gateway,
     heavy::off_thread,
+    keys::KeyFilter,
     routes::reading::Reading,
     services::Services,
-    view::{READ_TIMEOUT, Reader, Wanted},
+    view::{Failure, Pin, READ_TIMEOUT, Reader, Views, Wanted},
 };
+
+/// A filing as a receipt has it.
+struct Cited {
+    key: DocKey,
+    revisions: PerIndex<Revision>,
+    /// An earlier release kept neither of these for the filing that a search began from, and no stamps before 0.4.0.
+    fields: Option<Fields>,
+    stamp: Option<PutStamp>,
+}
+
+impl Cited {
+    fn all_of(contents: &Contents<Vec<Hit>>) -> Vec<Self> {
+        let hits = contents.hits.iter().enumerate().map(|(place, hit)| Self {
+            key: DocKey::of(&hit.id),
+            revisions: hit.revisions,
+            fields: Some(hit.fields.clone()),
+            stamp: contents.stamps.get(place).copied(),
+        });
+        let sources = sources(&contents.request).into_iter().enumerate().map(|(place, key)| {
+            let put = contents.source_puts.get(place);
+            Self {
+                key,
+                // An unknown revision may be the first, which any seal or doubt covers.
+                revisions: put.map_or(PerIndex::from_fn(|_| Revision(1)), |it| it.0),
+                fields: contents.sources.get(place).and_then(|json| Fields::from_json(json.clone()).ok()),
+                stamp: put.map(|it| it.1),
+            }
+        });
+        hits.chain(sources).collect()
+    }
+
+    fn fields(&self) -> &str {
+        self.fields.as_ref().map_or("{}", Fields::json)
+    }
+
+    fn is_walled(&self, filter: &KeyFilter, is_from_beyond: bool) -> bool {
+        // Its fields vouch for no other revision's number or scores.
+        let is_mixed = self.revisions.values().any(|&it| it != self.revisions.keyword);
+        self.fields.is_none() || !filter.passes(self.fields()) || is_from_beyond && is_mixed
+    }
+}
 
 /// A receipt's hits, and what is known of its history.
 struct Case {
-    hits: Vec<Hit>,
-    stamps: Vec<PutStamp>,
+    /// The hits, and then the filings that the search began from.
+    cited: Vec<Cited>,
     stages: Stages,
     /// For each index, the time through which it has kept the commits of the receipt's history, if it may have lost any.
     kept_through: PerIndex<Option<Timestamp>>,
@@ -40,10 +84,13 @@ struct Case {
 }
 
 impl Case {
-    fn later_rules(&self, orders: &Orders) -> Vec<LaterRules> {
+    fn later_rules(&self, orders: &Orders, standings: &[Standing]) -> Vec<LaterRules> {
         let stage = &self.stages.keyword;
         let at = CommitStamp { commit: stage.commit, time: stage.commit_time, ..CommitStamp::default() };
-        self.hits.iter().map(|hit| orders.later_rules(hit.fields.json(), hit.revisions.keyword, at)).collect()
+        let later = |(hit, now): (&Cited, &Standing)| {
+            orders.later_rules(hit.fields(), hit.revisions.keyword, at, &now.settled)
+        };
+        self.cited.iter().zip(standings).map(later).collect()
     }
 
     /// Whether a hit is shown. Nothing, if a later view may show it. `current` is what searches show, if that has been fetched.
@@ -54,15 +101,15 @@ impl Case {
         standing: &Standing,
         current: Option<&Fetched>,
     ) -> Option<bool> {
-        let revisions = self.hits[place].revisions;
+        let Cited { revisions, stamp, .. } = self.cited[place];
         let hidden = standing.sealed.max(standing.stays_withheld);
         if later == LaterRules::Unswept || revisions.values().any(|&revision| revision <= hidden) {
             return Some(false);
         }
         // A later rule's sweep may have come too late to find the cited text, so searches must show that very text.
         if later == LaterRules::Swept && !self.cites(place, current?) {
-            let cited = (revisions.keyword, self.stamps.get(place));
-            let is_replaced = current.is_some_and(|it| (it.revisions.keyword, Some(&it.stamp)) >= cited);
+            let cited = (revisions.keyword, stamp);
+            let is_replaced = current.is_some_and(|it| (it.revisions.keyword, Some(it.stamp)) >= cited);
             return is_replaced.then_some(false);
         }
         self.is_surely_undeleted(place, standing).then_some(true)
@@ -70,8 +117,8 @@ impl Case {
 
     /// Another put of the cited revision may be its redaction, or a draft that a restore brought back.
     fn cites(&self, place: usize, current: &Fetched) -> bool {
-        let hit = &self.hits[place];
-        let is_that_put = match self.stamps.get(place) {
+        let hit = &self.cited[place];
+        let is_that_put = match &hit.stamp {
             // A text that is sent again gets a new stamp. Another history may have had another text between the two.
             Some(stamp) if self.is_own && self.kept_through.keyword.is_none() => {
                 (current.first_stamp..=current.stamp).contains(stamp)
@@ -79,15 +126,13 @@ impl Case {
             Some(stamp) => [current.first_stamp, current.stamp].contains(stamp),
             None => Some(current.first_stamp) <= self.highest_stamp,
         };
-        is_that_put
-            && current.revisions.keyword == hit.revisions.keyword
-            && current.fields == hit.fields.json()
+        is_that_put && current.revisions.keyword == hit.revisions.keyword && current.fields == hit.fields()
     }
 
     /// False if any of a hit's three revisions is deleted or withheld, or might be deleted by a delete that a restore
     /// or a forced recovery lost.
     fn is_surely_undeleted(&self, place: usize, standing: &Standing) -> bool {
-        self.hits[place].revisions.iter().all(|(index, &revision)| {
+        self.cited[place].revisions.iter().all(|(index, &revision)| {
             let held = standing.held[index];
             let is_known = match self.kept_through[index] {
                 None => true,
@@ -100,12 +145,30 @@ impl Case {
     }
 }
 
-async fn are_shown(reader: Reader<'_>, wanted: &Wanted, keys: &[DocKey]) -> Result<bool, ApiError> {
-    let found = reader.pinned(wanted, |pin| async move {
-        let view = pin.view().await?;
-        pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None }).await
-    });
-    Ok(found.await?.iter().all(Option::is_some))
+/// Whether each filing's present text is behind a wall, or may be.
+async fn have_moved(
+    env: &Env,
+    views: &Views,
+    wanted: &Wanted,
+    filter: KeyFilter,
+    keys: &[DocKey],
+) -> Result<Vec<bool>, ApiError> {
+    // Behind the wall, a filing that has moved would look like one whose vectors lag.
+    let (standings, current) = views.pinned(wanted, |pin| as_they_are(pin, keys)).await?;
+    let has_moved = move |(standing, current): (Standing, Option<Fetched>)| match current {
+        Some(current) => !filter.passes(&current.fields),
+        None => standing.held.keyword.is_some(),
+    };
+    off_thread(env, wanted.deadline, || standings.into_iter().zip(current).map(has_moved).collect()).await
+}
+
+async fn as_they_are(
+    pin: Pin<'_>,
+    keys: &[DocKey],
+) -> Result<(Vec<Standing>, Vec<Option<Fetched>>), Failure> {
+    let view = pin.view().await?;
+    let current = pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None });
+    try_join(pin.standings(view, keys.iter().copied()), current).await
 }
 
 impl Gateway {
@@ -126,10 +189,12 @@ impl Gateway {
         let wanted = Wanted::within(READ_TIMEOUT);
         let turn = timeout_at(wanted.deadline, ring.openings.acquire()).await;
         let _turn = turn.map_err(|_| overloaded("too many receipts are being opened"))?;
-        let (Contents { request, hits, stamps, stages, era, wall, sources: source_fields, findings }, key) =
-            read(self.env(), ring, request.receipt, wanted.deadline).await?;
+        let (contents, key) = read(self.env(), ring, request.receipt, wanted.deadline).await?;
+        let list = || (Cited::all_of(&contents), contents);
+        let (cited, Contents { request, hits, stages, era, wall, findings, .. }) =
+            off_thread(self.env(), wanted.deadline, list).await?;
 
-        let keys = &Vec::from_iter(hits.iter().map(|hit| DocKey::of(&hit.id)));
+        let keys = &Vec::from_iter(cited.iter().map(|it| it.key));
         let standings = reader.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
             Ok((pin.standings(view, keys.iter().copied()).await?, view.seals))
@@ -141,57 +206,51 @@ impl Gateway {
         let is_own = key.losses.backup().is_none();
         let own_commit = stages.keyword.commit.0.checked_sub(views.numbering().offsets.keyword);
         let highest_stamp = own_commit.filter(|_| is_own).map(|own| PutStamp::before(Commit(own)));
-        let case = Arc::new(Case { hits, stamps, stages, kept_through, is_own, highest_stamp });
+        let case = Arc::new(Case { cited, stages, kept_through, is_own, highest_stamp });
 
-        let judged = case.clone();
         let filter = reader.caller.key().filter().cloned();
         let is_from_beyond = filter.is_some() && wall != reader.caller.wall_mark();
+        let (judged, own_wall) = (case.clone(), filter.clone());
         let judge = move || {
-            let fails = |fields: &str| filter.as_ref().is_some_and(|it| !it.passes(fields));
-            // Its fields vouch for no other revision's number or scores.
-            let is_mixed = |hit: &Hit| hit.revisions.values().any(|&it| it != hit.revisions.keyword);
-            let is_walled = |hit: &Hit| fails(hit.fields.json()) || is_from_beyond && is_mixed(hit);
-            let sources = if is_from_beyond { sources(&request) } else { Vec::new() };
-            let were_shown =
-                source_fields.len() == sources.len() && !source_fields.iter().any(|it| fails(it));
-            (
-                stated(request),
-                (sources, were_shown),
-                judged.later_rules(&orders),
-                Vec::from_iter(judged.hits.iter().map(is_walled)),
-            )
+            let later = judged.later_rules(&orders, &standings);
+            let verdicts = Vec::from_iter(judged.cited.iter().enumerate().map(|(place, cited)| {
+                match own_wall.as_ref().is_some_and(|filter| cited.is_walled(filter, is_from_beyond)) {
+                    true => Some(false),
+                    false => judged.judge(place, later[place], &standings[place], None),
+                }
+            }));
+            (stated(request), later, verdicts)
         };
-        let (mut request, (sources, were_shown), later, mut are_walled) =
-            off_thread(self.env(), wanted.deadline, judge).await?;
-        // Filings that cite a walled one, or are like it, tell what it is.
-        let may_be_told = sources.is_empty() || were_shown && are_shown(reader, &wanted, &sources).await?;
-        if !may_be_told {
-            request = without_sources(&request);
-            are_walled.fill(true);
-        }
-        let mut verdicts = Vec::from_iter((0..keys.len()).map(|it| match are_walled[it] {
-            true => Some(false),
-            false => case.judge(it, later[it], &standings[it], None),
-        }));
+        let (mut request, later, mut verdicts) = off_thread(self.env(), wanted.deadline, judge).await?;
+        let with_verdict = |verdicts: &[Option<bool>], verdict| -> (Vec<usize>, Vec<DocKey>) {
+            (0..keys.len())
+                .filter(|&place| verdicts[place] == verdict)
+                .map(|place| (place, keys[place]))
+                .unzip()
+        };
 
         // These views are later than the orders, so they have all that their sweeps have withheld. The first waits for nothing.
+        let mut wanted = wanted;
         for session in [Commits::default(), acknowledged] {
-            let unsure = Vec::from_iter((0..keys.len()).filter(|&place| verdicts[place].is_none()));
+            let (unsure, keys) = with_verdict(&verdicts, None);
             if unsure.is_empty() {
                 break;
             }
-            let (wanted, keys) =
-                (Wanted { session, ..wanted }, &Vec::from_iter(unsure.iter().map(|&it| keys[it])));
-            let now = reader.pinned(&wanted, |pin| async move {
-                let view = pin.view().await?;
-                let current =
-                    pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None });
-                try_join(pin.standings(view, keys.iter().copied()), current).await
-            });
-            let (standings, current) = now.await?;
+            wanted.session = session;
+            let (standings, current) = reader.pinned(&wanted, |pin| as_they_are(pin, &keys)).await?;
             for ((place, standing), current) in unsure.into_iter().zip(standings).zip(current) {
                 verdicts[place] = case.judge(place, later[place], &standing, current.as_ref());
             }
+        }
+        if let Some(filter) = filter {
+            let (places, keys) = with_verdict(&verdicts, Some(true));
+            let moved = have_moved(self.env(), views, &wanted, filter, &keys).await?;
+            places.into_iter().zip(moved).for_each(|(place, has_moved)| verdicts[place] = Some(!has_moved));
+        }
+        // Filings that cite a hidden one, or are like it, tell what it is.
+        if verdicts[hits.len()..].iter().any(|&it| it != Some(true)) {
+            request = without_sources(&request);
+            verdicts.fill(Some(false));
         }
 
         let mut opened = OpenedReceipt {
@@ -203,19 +262,14 @@ impl Gateway {
             stages: stages
                 .map(|stage| Stage { left_out: stage.left_out.filter(|_| !is_from_beyond), ..*stage }),
         };
-        for ((rank, hit), is_shown) in (1..).zip(&case.hits).zip(verdicts) {
+        for ((rank, hit), is_shown) in (1..).zip(hits).zip(verdicts) {
             match is_shown {
-                Some(true) => opened.hits.push(hit.clone()),
+                Some(true) => opened.hits.push(hit),
                 _ => opened.withheld.push(rank),
             }
         }
-        if let Some((mut citations, unchecked)) = findings {
-            let shown = BTreeSet::from_iter(opened.hits.iter().map(|hit| &hit.id));
-            let is_shown =
-                |citation: &CheckedCitation| citation.id.as_ref().is_none_or(|id| shown.contains(id));
-            opened.withheld = (1..).zip(&citations).filter(|it| !is_shown(it.1)).map(|it| it.0).collect();
-            citations.retain(is_shown);
-            (opened.citations, opened.unchecked) = (Some(citations), Some(unchecked));
+        if let Some(findings) = findings {
+            add_findings(&mut opened, findings, is_from_beyond);
         }
         Ok(opened)
     }

@@ -31,9 +31,9 @@ pub fn stated(request: Box<RawValue>) -> Box<RawValue> {
     json(&parts)
 }
 
-const RELATIONS: [&str; 2] = ["cites", "like"];
+const RELATIONS: [&str; 2] = ["like", "cites"];
 
-/// The filings that a search began from.
+/// The filings that a search began from, in the order in which a receipt keeps them.
 pub fn sources(request: &RawValue) -> Vec<DocKey> {
     let parts = serde_json::from_str::<BTreeMap<String, &RawValue>>(request.get()).unwrap_or_default();
     let ids = RELATIONS.iter().filter_map(|&key| serde_json::from_str::<String>(parts.get(key)?.get()).ok());

@@ -1,6 +1,7 @@
 //! Keys and tokens with filters, and the record of reads.
 
 mod reads;
+mod receipts;
 mod tokens;
 mod twin;
 mod upgraded;
@@ -112,7 +113,7 @@ async fn a_wall_hides_other_spellings_of_what_it_excludes() {
         walled.push(holder(&cluster, &secret));
     }
     restart_with(&mut cluster, [keys_of(&desk)]).await;
-    let matters = ["M-1", "m-7", "M\u{2013}7", "M-1, M-7", "M-70"];
+    let matters = ["M-1", "m-7", "M\u{2013}7", "M-1; M-7", "M-70"];
     let filings =
         Vec::from_iter(matters.into_iter().zip(ranked(0..5)).map(|(it, filing)| in_matter(it, filing)));
     let request = json!({"session": cluster.load(&filings).await, "receipt": true});

@@ -1,0 +1,94 @@
+//! What a receipt tells of filings that have been hidden since it was made.
+
+use super::*;
+
+#[tokio::test]
+async fn a_receipt_withholds_a_filing_for_as_long_as_it_is_behind_the_wall() {
+    let (cluster, _desk, ann) = with_walled_analyst().await;
+    let filings = Vec::from_iter(ranked(0..4).into_iter().map(|it| in_matter("M-1", it)));
+    let request = json!({"session": cluster.load(&filings).await, "receipt": true});
+    let receipts = [cluster.search(request.clone()).await, ann.search(request).await];
+    let edited =
+        |rank, matter| in_matter(matter, Filing { revision: 2, ..Filing::ranked(rank) }).put("keyword");
+    let patch = |matter| json!({"op": "patch", "id": name(1), "revision": 1, "set": {"matter": matter}});
+    // No vectors follow the edits, which alone must withhold nothing.
+    for (ops, shown) in [
+        (vec![edited(0, "M-7"), patch("M-7"), edited(2, "M-2")], names([2, 3])),
+        (vec![patch("M-2")], names(1..4)),
+    ] {
+        cluster.correct("keyword", ops).await;
+        for receipt in &receipts {
+            let expected = async || (ids(&open(&ann, receipt).await) == shown).then_some(());
+            eventually("the receipt follows the move", expected).await;
+            assert_eq!(ids(&open(&cluster, receipt).await), names(0..4));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_of_a_search_that_began_from_a_sealed_filing_does_not_tell_of_it() {
+    let cluster = start().await;
+    let source = |revision| Filing {
+        revision,
+        ..case("doe", "Doe v. Roe", &["512 U.S. 100"], "A frisk is a search.")
+    };
+    let citing = case("later", "Lee v. Moe", &[], "A frisk: see 512 U.S. 100.");
+    cluster.load(&[citing]).await;
+    let mut receipts = Vec::new();
+    for revision in [1, 2] {
+        let base = json!({"session": cluster.load(&[source(revision)]).await, "receipt": true, "timeout_ms": 30_000});
+        for relation in ["like", "cites"] {
+            let answer = cluster.post("/v1/search", with(base.clone(), json!({relation: "doe"}))).await;
+            receipts.push((revision, relation, answer.unwrap()));
+        }
+    }
+    cluster.write("dense", vec![json!({"op": "delete", "id": "doe", "revision": 1})]).await;
+    for (revision, relation, answer) in receipts {
+        let opened = open(&cluster, &answer).await;
+        let expected = if revision == 1 { (vec![], "withheld") } else { (vec!["later".into()], "doe") };
+        assert_eq!((ids(&opened), opened["request"][relation].as_str().unwrap()), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_colleagues_check_reads_the_same_whether_a_cited_filing_is_walled_or_unknown() {
+    let (cluster, _desk, ann) = with_walled_analyst().await;
+    let draft = "See Doe v. Roe, 512 U.S. 100 (\"a frisk is a search\"). Some say \"the informant had a relapse.\" \
+                 See also Stahl v. Ohio, 392 U.S. 1.";
+    let secret =
+        case("secret", "Doe v. Roe", &["512 U.S. 100"], "A frisk is a search. The informant had a relapse.");
+    let mut opened = Vec::new();
+    for filing in [case("known", "Stahl v. Ohio", &["392 U.S. 1"], "A seizure."), in_matter("M-7", secret)] {
+        let request = json!({"text": draft, "session": cluster.load(&[filing]).await, "receipt": true});
+        let seen = open(&ann, &cluster.post("/v1/check", request).await.unwrap()).await;
+        opened.push(["citations", "unchecked", "withheld"].map(|key| seen[key].clone()));
+    }
+    assert_eq!(opened[0], opened[1]);
+    assert_eq!((&opened[0][0][0]["id"], &opened[0][2]), (&json!("known"), &json!([1])));
+}
+
+#[tokio::test]
+async fn a_whole_release_answers_its_own_rule_in_receipts_and_no_later_one() {
+    let (cluster, desk) = (start().await, Desk::new());
+    let filing = |revision, matter| in_matter(matter, Filing { revision, ..Filing::ranked(0) });
+    let cited =
+        cluster.search(json!({"session": cluster.load(&[filing(1, "M-7")]).await, "receipt": true})).await;
+    let rule = async |matter| {
+        desk.run(&cluster, &format!("seal --where matter={matter} --forever --yes")).await.unwrap();
+        let rules = cluster.get("/v1/seal-rules").await.unwrap();
+        let id = rules["rules"][0]["id"].as_str().unwrap().to_owned();
+        desk.run(&cluster, &format!("seals lift {id}")).await.unwrap();
+        desk.run(&cluster, "seals withheld").await.unwrap();
+        id
+    };
+    cluster.load(&[filing(2, "M-7")]).await;
+    let id = rule("M-7").await;
+    assert_eq!(ids(&open(&cluster, &cited).await), names([]));
+    desk.run(&cluster, &format!("seals settle --rule {id} --public --whole --yes")).await.unwrap();
+    let is_shown = async || (ids(&open(&cluster, &cited).await) == names([0])).then_some(());
+    eventually("the receipt has its hit again", is_shown).await;
+
+    cluster.load(&[filing(3, "M-1")]).await;
+    cluster.post("/v1/receipts/withhold", json!({"filter": {"matter": "M-7"}, "through": 1})).await.unwrap();
+    assert_eq!(ids(&open(&cluster, &cited).await), names([]));
+}
