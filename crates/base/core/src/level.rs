@@ -80,9 +80,11 @@ impl Level {
     pub const L6: Self = Self(5);
     /// Version 0.6.0. It is the last that a cluster had to stop for.
     pub const L7: Self = Self(6);
+    /// Version 0.7.0.
+    pub const L8: Self = Self(7);
 
     /// This release's.
-    pub const NEWEST: Self = Self::L7;
+    pub const NEWEST: Self = Self::L8;
     /// The oldest that it still speaks: that of the release before, if a cluster can come from there without a stop.
     pub const OLDEST: Self = Self::L7;
     /// Stored samples bind this level and the earlier ones.
@@ -129,6 +131,7 @@ impl Level {
             Self::L5 =>            [5, 6, 6, 6, 3, 6, 4,  8,  8, 4, 2, 3, 6, 5],
             Self::L6 =>            [6, 6, 7, 6, 3, 8, 4,  9,  9, 5, 3, 4, 8, 7],
             Self::L7 =>            [7, 7, 7, 7, 3, 9, 5, 10, 10, 6, 3, 5, 9, 8],
+            Self::L8 =>            [8, 7, 7, 7, 4, 10, 6, 11, 11, 7, 3, 6, 10, 8],
             Self::REHEARSAL if Self::HAS_REHEARSAL => each_raised(Self::NEWEST.row()),
             _ => panic!("this program does not know the level"),
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Commits, Index, Level, Numbering, PerIndex, RankingHistory, Timestamp};
+use crate::{Commit, Commits, Index, Level, Numbering, PerIndex, RankingHistory, Since, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
@@ -32,6 +32,8 @@ pub struct ReadTerms {
     pub level: Level,
     /// The last commit that was made under earlier rules for answers, or 0. The joined terms have the keyword index's.
     pub last_earlier_commit: Commit,
+    /// Read it through [`Self::last_before_walls`]. The joined terms have the keyword index's.
+    pub before_walls: Since<8, Option<Commit>>,
 }
 
 /// What came after these times may have been lost.
@@ -61,13 +63,8 @@ pub enum Closure {
 impl ReadTerms {
     /// The last commit of one sequencer that a release before 0.6.0 made, or 0.
     pub fn last_before_walls(&self) -> Commit {
-        const {
-            assert!(
-                Level::NEWEST.number() == 7,
-                "a later level needs a field for this, as it raises `last_earlier_commit`"
-            )
-        };
-        if self.level <= Level::L7 { self.last_earlier_commit } else { Commit::ZERO }
+        // No level changed answers between that release and level 8, so terms of level 7 need no field for it.
+        self.before_walls.0.unwrap_or(self.last_earlier_commit)
     }
 
     /// Joins what the three sequencers report.
@@ -92,6 +89,7 @@ impl ReadTerms {
             ranking: each.keyword.ranking.clone(),
             level: each.keyword.level,
             last_earlier_commit: each.keyword.last_earlier_commit,
+            before_walls: each.keyword.before_walls,
         }
     }
 

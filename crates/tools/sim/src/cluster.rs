@@ -83,7 +83,9 @@ impl Cluster {
         let bed = Testbed::new(seed);
         bed.network.set_delay(shape.network_delay);
         let seeds: Vec<_> = (0..shape.voters).map(|number| address(Role::Log, number)).collect();
-        let operator = Rpc::new(bed.env(OPERATOR).running(Program::REHEARSAL));
+        // It stands for the commands of both programs.
+        let both = Program { oldest: Program::RELEASE.oldest, ..Program::REHEARSAL };
+        let operator = Rpc::new(bed.env(OPERATOR).running(both));
         let cluster = Arc::new(Self {
             bed,
             shape,

@@ -612,6 +612,7 @@ impl State {
             ranking: self.ranking.clone(),
             level: self.levels.newest,
             last_earlier_commit: self.last_earlier_commit.max(self.levels.last_of_earlier_rules),
+            before_walls: Since(Some(self.last_earlier_commit)),
             era: 0,
         }
     }

@@ -49,6 +49,7 @@ mod seal_rules;
 mod seals;
 mod splits;
 mod staleness;
+mod stored_level7;
 mod stored_lives;
 mod stored_past_seals;
 mod stored_seals;

@@ -349,26 +349,7 @@ def live(cluster: Cluster) -> tuple[list[str], dict[str, Any]]:
     return receipts, holds
 
 
-def main(archive: str) -> None:
-    cluster = Cluster(logs=3, free_shards=2)
-    receipts, holds = live(cluster)
-    stop(cluster.gateways)
-    shutil.copy(cluster.gateways[0].log, cluster.root / "audit.log")
-    cluster.gateways[0].start()
-    assert cluster.ready(120)
-
-    ids = sorted({put["op"]["id"] for put in cluster.puts})
-    record = {
-        "puts": cluster.puts,
-        "receipts": receipts,
-        "rules": cluster.must("GET", "/v1/seal-rules")["rules"],
-        "holds": {
-            label: {"at": at, **view(cluster, ids, at), "readings": readings(cluster, at=at)}
-            for label, at in holds.items()
-        },
-        "readings": readings(cluster, session=cluster.session()),
-        "outcomes": {"stored": outcome(cluster, ids, receipts), **outcomes_elsewhere(cluster, ids, receipts)},
-    }
+def store(cluster: Cluster, record: dict[str, Any], archive: str) -> None:
     stop(cluster.gateways + cluster.shards + cluster.logs)
     (cluster.root / "record.json").write_text(json.dumps(record))
     settings = {"partitions": 1, "replicas": 1, "dense_dims": 4, "token_dims": 4, "retention_ms": 5000}
@@ -389,4 +370,28 @@ def main(archive: str) -> None:
     subprocess.run(["zstd", "-19", "--long=27", cluster.root / "all.tar", "-o", archive], check=True)
 
 
-main(sys.argv[1])
+def main(archive: str) -> None:
+    cluster = Cluster(logs=3, free_shards=2)
+    receipts, holds = live(cluster)
+    stop(cluster.gateways)
+    shutil.copy(cluster.gateways[0].log, cluster.root / "audit.log")
+    cluster.gateways[0].start()
+    assert cluster.ready(120)
+
+    ids = sorted({put["op"]["id"] for put in cluster.puts})
+    record = {
+        "puts": cluster.puts,
+        "receipts": receipts,
+        "rules": cluster.must("GET", "/v1/seal-rules")["rules"],
+        "holds": {
+            label: {"at": at, **view(cluster, ids, at), "readings": readings(cluster, at=at)}
+            for label, at in holds.items()
+        },
+        "readings": readings(cluster, session=cluster.session()),
+        "outcomes": {"stored": outcome(cluster, ids, receipts), **outcomes_elsewhere(cluster, ids, receipts)},
+    }
+    store(cluster, record, archive)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])
