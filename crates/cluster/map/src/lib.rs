@@ -13,6 +13,7 @@ mod ring;
 mod roster;
 mod shortfall;
 mod stopping;
+mod zone_rule;
 
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ pub use ring::receipt_keys;
 pub use shortfall::{ZoneShortfall, zone_shortfalls};
 use tidemark_wire::map::Member;
 pub use tidemark_wire::map::{Identity, NodeAction};
+pub use zone_rule::{ZoneRule, has_successors};
 
 /// A thousand nodes then cost the leader about a twentieth of a core.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);

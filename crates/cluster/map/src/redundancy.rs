@@ -4,6 +4,8 @@ use std::{collections::BTreeSet, fmt};
 
 use tidemark_wire::map::Member;
 
+use crate::ZoneRule;
+
 /// The copies that must have some data before it is acknowledged, or before another copy is given up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Redundancy {
@@ -42,10 +44,10 @@ impl fmt::Display for Redundancy {
 /// Whether the voters among these members are in three zones or more, of which none has most of them. Only such a
 /// cluster can go on without any one zone, so only its data must be in two.
 pub fn voters_outlive_a_zone<'a>(members: impl Iterator<Item = &'a Member>) -> bool {
-    let voters = Vec::from_iter(members.filter(|member| member.voter).map(|member| &member.zone));
-    let zones = BTreeSet::from_iter(&voters);
-    let has_most = |zone| 2 * voters.iter().filter(|own| *own == zone).count() > voters.len();
-    zones.len() >= 3 && !zones.into_iter().any(has_most)
+    let voters = Vec::from_iter(members.filter(|member| member.voter));
+    // While one voter takes another's place, the map shows both, which makes an even number.
+    let rule = ZoneRule::for_voters(voters.len().saturating_sub(1), []);
+    count_zones(voters.iter().copied()) >= 3 && rule.is_met_by(voters.iter().map(|voter| &voter.zone))
 }
 
 pub(crate) fn count_zones<'a>(members: impl Iterator<Item = &'a Member>) -> usize {

@@ -2,7 +2,7 @@
 
 use tidemark_wire::map::{ClusterMap, Member, NodeState, Role};
 
-use crate::redundancy::count_zones;
+use crate::{ZoneRule, redundancy::count_zones, zone_rule::zones_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ZoneShortfall {
@@ -14,19 +14,21 @@ pub struct ZoneShortfall {
 }
 
 /// A zone counts as existing until its nodes are drained or forgotten, so one that is down shows as a shortfall.
-/// A role whose nodes are all in one zone has none.
+/// A role whose nodes are all in one zone has none. Voters that would lose their majority with some zone want one more
+/// than they have, as five in the zones a, a, a, b and c do.
 pub fn zone_shortfalls(map: &ClusterMap) -> Vec<ZoneShortfall> {
-    let existing = |role| count_zones(map.with_role(role).filter(|member| !member.draining));
-    let (log_zones, shard_zones) = (existing(Role::Log), existing(Role::Shard));
+    let (log_zones, shard_zones) = (zones_of(Role::Log, &map.members), zones_of(Role::Shard, &map.members));
     let is_ready = |member: &&Member| member.state == NodeState::Ready;
     let voters = || map.members.iter().filter(|member| member.voter);
     // While one voter takes another's place, the map shows both, which makes an even number.
     let voter_count = voters().count().saturating_sub(1) | 1;
-    let of_voters = ZoneShortfall {
-        partition: None,
-        zones: count_zones(voters().filter(is_ready)),
-        wanted: voter_count.min(log_zones),
-    };
+    let zones = count_zones(voters().filter(is_ready));
+    let is_crowded = voter_count > 1
+        && log_zones > 1
+        && !ZoneRule::for_voters(voter_count, &map.members)
+            .is_met_by(voters().filter(is_ready).map(|it| &it.zone));
+    let wanted = voter_count.min(log_zones).max(zones + usize::from(is_crowded));
+    let of_voters = ZoneShortfall { partition: None, zones, wanted };
     let of_partitions = (0..map.settings.partitions).map(|partition| {
         let copies = map.replicas(partition).filter(is_ready).filter(|member| !member.draining).count();
         ZoneShortfall {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_core::{Commit, Index, Partition};
 use tidemark_env::{Lane, URGENT_BACKLOG};
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
-use tidemark_wire::map::{Member, NodeState, Report};
+use tidemark_wire::map::Report;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -155,10 +155,8 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
     Ended::Reassigned
 }
 
-/// Whether this shard is draining, and its partition has enough ready replicas that are not.
+/// Whether this shard is draining, and the partition's other replicas could do without it.
 fn has_successors(shard: &Shard, partition: Partition) -> bool {
     let map = shard.map();
-    let stays = |member: &&Member| member.state == NodeState::Ready && !member.draining;
-    map.member(&shard.address).is_some_and(|me| me.draining)
-        && map.holders(partition).filter(stays).count() >= map.settings.replicas.into()
+    map.member(&shard.address).is_some_and(|me| tidemark_map::has_successors(&map, me, partition))
 }

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Keeper;
 use crate::{
+    HEARTBEAT_INTERVAL,
     plan::{self, Observations},
     roster::Roster,
 };
@@ -27,7 +28,6 @@ const PROPOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const VOTER_CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 const VOTER_CHANGE_PAUSE: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
 pub(super) struct Term {
     pub seen: Observations,
     pub trim_point: TrimPoint,
@@ -39,7 +39,8 @@ impl Keeper {
         while let Ok(term) =
             status.wait_for(|status| status.leading.is_some()).await.map(|status| status.leading)
         {
-            *self.term.lock() = Some(Term::default());
+            let seen = Observations::after(self.absences.lock().clone());
+            *self.term.lock() = Some(Term { seen, trim_point: TrimPoint::default() });
             tokio::select! {
                 biased;
                 _ = status.wait_for(|status| status.leading != term) => {}
@@ -55,6 +56,14 @@ impl Keeper {
 
     pub(super) fn with_term<T>(&self, action: impl FnOnce(&mut Term) -> T) -> T {
         action(self.term.lock().as_mut().expect("the leader's work ends before its term is cleared"))
+    }
+
+    /// Runs whether or not this node leads. It counts in steps too.
+    pub(super) async fn count_absences(self: Arc<Self>) {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let _ = self.read(|history| self.absences.lock().advance(&history.roster, HEARTBEAT_INTERVAL));
+        }
     }
 
     async fn keep_time(&self) -> Infallible {

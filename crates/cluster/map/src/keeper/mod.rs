@@ -46,6 +46,7 @@ pub struct Keeper {
     callbacks: Callbacks,
     admission: Mutex<Admission>,
     veterans: Mutex<Veterans>,
+    absences: Mutex<plan::Absences>,
     /// See [`Callers::commits`].
     commits: Mutex<Commits>,
     /// Present while this node leads.
@@ -74,6 +75,7 @@ impl Keeper {
             callbacks,
             admission: Mutex::default(),
             veterans: Mutex::default(),
+            absences: Mutex::default(),
             commits: Mutex::default(),
             term: Mutex::default(),
         });
@@ -95,6 +97,7 @@ impl Keeper {
         router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc).pass_on::<Adopt>(rpc);
         router.pass_on::<BeginSplit>(rpc).pass_on::<CancelSplit>(rpc);
         router.pass_on::<GetUpgrade>(rpc).pass_on::<RaiseLevel>(rpc);
+        env.spawn(keeper.clone().count_absences());
         env.spawn(keeper.clone().lead());
         Ok(keeper)
     }

@@ -16,7 +16,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use copies::Copies;
 pub(crate) use copies::started_by;
-pub(crate) use observations::Observations;
+pub(crate) use observations::{Absences, Observations};
 use tidemark_wire::{
     Address,
     map::{Claim, Heartbeat, NodeAction, NodeState, Role},

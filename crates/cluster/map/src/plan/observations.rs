@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tidemark_core::{Commits, Partition};
 use tidemark_wire::{
     Address,
-    map::{Heartbeat, Report, Role},
+    map::{Heartbeat, Member, NodeState, Report, Role},
 };
 
 use super::{DOWN_AFTER, REPLACE_AFTER, REPLACE_FAILING_AFTER, trim::Chain};
@@ -21,6 +21,8 @@ pub(crate) struct Observations {
     heard: BTreeMap<Address, Heard>,
     /// Since when each spare log node has answered no call, though it sends heartbeats.
     deaf_since: BTreeMap<Address, Duration>,
+    /// For how long each node had not been ready when this term began.
+    before_term: Absences,
     /// When a shard that is not a spare was last heard for the first time.
     last_arrival: Duration,
     /// The saved states are from before a restart of the whole cluster, so they earn a silent node no credit.
@@ -29,6 +31,23 @@ pub(crate) struct Observations {
     pub(super) chains: BTreeMap<Partition, Chain>,
     /// When the leader first found those partitions serving.
     pub(super) serving_since: Duration,
+}
+
+/// For how long each node that is not ready has had its state on the map. Every voter counts this, so that an election does
+/// not put off the replacing of the dead.
+#[derive(Clone, Default)]
+pub(crate) struct Absences(BTreeMap<Address, (NodeState, Duration)>);
+
+impl Absences {
+    pub fn advance(&mut self, roster: &Roster, elapsed: Duration) {
+        let absent = roster.members().filter(|member| member.state != NodeState::Ready);
+        let lasted = |it: &Member| (it.address.clone(), (it.state, self.of(&it.address, it.state) + elapsed));
+        self.0 = absent.map(lasted).collect();
+    }
+
+    fn of(&self, address: &Address, state: NodeState) -> Duration {
+        self.0.get(address).filter(|it| it.0 == state).map_or(Duration::ZERO, |it| it.1)
+    }
 }
 
 pub(super) struct Heard {
@@ -40,6 +59,10 @@ pub(super) struct Heard {
 }
 
 impl Observations {
+    pub fn after(before_term: Absences) -> Self {
+        Self { before_term, ..Self::default() }
+    }
+
     pub fn advance(&mut self, elapsed: Duration) {
         self.now += elapsed;
     }
@@ -55,6 +78,9 @@ impl Observations {
         let started_by = earlier.map_or(started_by, |earlier| earlier.started_by);
         let failing_since = earlier.and_then(|earlier| earlier.failing_since).unwrap_or(self.now);
         let failing_since = heartbeat.report.disk.is_failing.then_some(failing_since);
+        if failing_since.is_none() {
+            self.before_term.0.remove(&address);
+        }
         let heard = Heard { when: self.now, heartbeat, started_by, failing_since };
         if self.heard.insert(address, heard).is_none() && takes_partition {
             self.last_arrival = self.now;
@@ -122,7 +148,12 @@ impl Observations {
     }
 
     pub(super) fn silence(&self, address: &Address) -> Duration {
-        self.now - self.heard.get(address).map_or(Duration::ZERO, |heard| heard.when)
+        match self.heard.get(address) {
+            Some(heard) => self.now - heard.when,
+            // It may have returned while there was no leader, and so gets the time to find this one.
+            None if self.now < DOWN_AFTER => self.now,
+            None => self.now + self.before_term.of(address, NodeState::Down),
+        }
     }
 
     /// Whether a node with no report may just not have found this leader yet.
@@ -137,7 +168,12 @@ impl Observations {
     /// Whether a shard has said for so long that its disk fails that another should take its place.
     pub(super) fn has_lost_its_disk(&self, address: &Address) -> bool {
         let since = self.heard.get(address).and_then(|heard| heard.failing_since);
-        since.is_some_and(|since| self.now - since >= REPLACE_FAILING_AFTER)
+        let earlier = self.before_term.of(address, NodeState::CatchingUp);
+        since.is_some_and(|since| self.now - since + earlier >= REPLACE_FAILING_AFTER)
+    }
+
+    pub(super) fn is_lost(&self, address: &Address) -> bool {
+        self.is_dead(address) || self.has_lost_its_disk(address)
     }
 
     /// Whether more shards are likely to be on their way, as when a cluster is being started.

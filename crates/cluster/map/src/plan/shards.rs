@@ -2,7 +2,7 @@
 //!
 //! Apart from a trade for the sake of [zones](super::zones), a partition is only taken from a shard when enough other replicas are ready, and two of
 //! them are *settled*: they have a checkpoint from which the log can be followed in every index, however far it is trimmed. No
-//! more can be asked, since [trimming](super::trim) waits for only two. A dead replica keeps its place in case it returns.
+//! more can be asked, since [trimming](super::trim) waits for only two. The [`ZoneRule`] must let it go, too. A dead replica keeps its place in case it returns.
 
 use std::{
     cmp::Reverse,
@@ -12,7 +12,7 @@ use std::{
 use tidemark_core::SlotRange;
 use tidemark_wire::{
     Address,
-    map::{Claim, Member, NodeState, Report, Role, Settings, ShardDisk},
+    map::{Claim, Member, NodeState, Role, Settings, ShardDisk},
 };
 
 use super::{
@@ -20,6 +20,7 @@ use super::{
     copies::{self, Copies},
 };
 use crate::{
+    ZoneRule,
     redundancy::{Redundancy, voters_outlive_a_zone},
     roster::Roster,
 };
@@ -33,13 +34,16 @@ pub(super) struct Replica {
     /// It is up, and has no claim that would undo a move.
     can_move: bool,
     is_settled: bool,
+    /// It is dead, or has lost its disk.
+    is_lost: bool,
     disk: ShardDisk,
     stored_bytes: u64,
 }
 
 impl Replica {
     /// A replica that holds nothing yet.
-    fn new(member: &Member, report: Option<&Report>) -> Self {
+    fn new(member: &Member, seen: &Observations) -> Self {
+        let report = seen.report(&member.address);
         Self {
             address: member.address.clone(),
             zone: member.zone.clone(),
@@ -47,6 +51,7 @@ impl Replica {
             is_ready: false,
             can_move: report.is_some_and(|report| report.claim == Claim::Nothing && !report.disk.is_failing),
             is_settled: false,
+            is_lost: seen.is_lost(&member.address),
             disk: report.map(|report| report.disk.clone()).unwrap_or_default(),
             stored_bytes: report.map_or(0, |report| report.stored_bytes),
         }
@@ -65,6 +70,7 @@ pub(super) struct Partition {
     can_follow_log: bool,
     /// Whether the voters can outlive a zone, so that its settled replicas should too.
     counts_zones: bool,
+    zone_rule: ZoneRule,
     /// The size of its smallest ready replica.
     bytes: Option<u64>,
     pub duty: Duty,
@@ -94,28 +100,33 @@ impl Partition {
             && self.staying.iter().all(|replica| replica.is_ready && replica.can_move)
     }
 
-    /// Whether it has all the copies that it should, not counting `leaver`.
-    pub fn is_covered(&self, settings: &Settings, leaver: Option<&Replica>) -> bool {
+    /// Whether it has all the copies that it should without `leaver`.
+    fn is_covered(&self, settings: &Settings, leaver: &Replica) -> bool {
         self.has_ready(settings.replicas.into(), settings, leaver)
     }
 
     /// Whether it serves no searches, and without `leaver` would still outlive a lost disk, and a lost zone if it does now.
     fn can_do_without(&self, settings: &Settings, leaver: &Replica) -> bool {
-        let zones = BTreeSet::from_iter(self.staying.iter().map(|replica| &replica.zone));
-        let is_second_zone = self.counts_zones && zones.len() == 2 && self.in_zone(&leaver.zone) == 1;
-        self.duty != Duty::Serving
-            && !is_second_zone
-            && self.has_ready(settings.copies_needed(), settings, Some(leaver))
+        self.duty != Duty::Serving && self.has_ready(settings.copies_needed(), settings, leaver)
     }
 
-    /// Whether it has so many ready replicas, of which enough are settled, not counting `leaver`.
-    fn has_ready(&self, count: usize, settings: &Settings, leaver: Option<&Replica>) -> bool {
-        let stays = |replica: &&Replica| leaver.is_none_or(|leaver| leaver.address != replica.address);
-        let ready = || self.staying.iter().filter(stays).filter(|replica| replica.is_ready);
+    /// Whether without `leaver` it has so many ready replicas, of which enough are settled, and keeps its second zone.
+    fn has_ready(&self, count: usize, settings: &Settings, leaver: &Replica) -> bool {
+        let ready = || self.ready_beside(leaver);
         let ready_zones = BTreeSet::from_iter(ready().map(|replica| &replica.zone));
         let needed = Redundancy::new(settings.copies_needed(), self.counts_zones && ready_zones.len() > 1);
         ready().count() >= count
+            && self.keeps_zones_without(leaver)
             && needed.is_met_by(ready().filter(|replica| replica.is_settled).map(|replica| &replica.zone))
+    }
+
+    /// A leaver that is restarting or still copying counts too, since it is the partition's way to a second zone.
+    pub fn keeps_zones_without(&self, leaver: &Replica) -> bool {
+        leaver.is_lost || self.zone_rule.lets_go(&leaver.zone, self.ready_beside(leaver).map(|it| &it.zone))
+    }
+
+    fn ready_beside<'a>(&'a self, leaver: &'a Replica) -> impl Iterator<Item = &'a Replica> + Clone {
+        self.staying.iter().filter(|replica| replica.is_ready && replica.address != leaver.address)
     }
 }
 
@@ -138,8 +149,8 @@ pub(super) fn place(roster: &mut Roster, seen: &Observations) {
 
     let (mut spares, mut newcomers) = (Vec::new(), Vec::new());
     for node in layout.roster.nodes.values() {
-        let Member { address, role, partition, draining, .. } = &node.member;
-        let replica = Replica { is_up: true, ..Replica::new(&node.member, seen.report(address)) };
+        let Member { role, partition, draining, .. } = &node.member;
+        let replica = Replica { is_up: true, ..Replica::new(&node.member, seen) };
         if *role == Role::Shard && partition.is_none() && !draining && replica.can_move {
             if node.spare { &mut spares } else { &mut newcomers }.push(replica);
         }
@@ -175,11 +186,13 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
     let copies = Copies::count(roster, seen);
     let log_is_whole = seen.recent().any(|heartbeat| heartbeat.report.log_is_whole);
     let counts_zones = voters_outlive_a_zone(roster.members());
+    let zone_rule = ZoneRule::for_copies(&roster.settings, roster.members());
     let partitionings = roster.partitionings();
     let others = if partitionings.filling().is_some() { Duty::Filling } else { Duty::Retiring };
     let mut partitions = Vec::from_iter(partitionings.partitions().map(|name| Partition {
         has_source: log_is_whole,
         counts_zones,
+        zone_rule,
         duty: if partitionings.serving.has(name) { Duty::Serving } else { others },
         ..Partition::default()
     }));
@@ -191,7 +204,7 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
             partition.has_source = true;
             partition.bytes = Some(lender.stored_bytes.min(partition.bytes.unwrap_or(u64::MAX)));
         }
-        if member.draining || seen.is_dead(&member.address) || seen.has_lost_its_disk(&member.address) {
+        if member.draining || seen.is_lost(&member.address) {
             partition.has_losses = true;
             continue;
         }
@@ -206,7 +219,7 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
                 || checkpoint
                     .zip(seen.allowed_point(name))
                     .is_some_and(|(saved, point)| saved.reaches(&point)),
-            ..Replica::new(member, report)
+            ..Replica::new(member, seen)
         });
     }
     for (place, child) in partitionings.partitions().enumerate() {
@@ -239,7 +252,7 @@ impl Layout<'_> {
     /// Whether a replica can leave `donor` for `short` with none in return. Its old copy then goes at once.
     pub fn can_donate(&self, donor: usize, replica: &Replica, short: usize) -> bool {
         replica.can_move
-            && self.partitions[donor].is_covered(&self.roster.settings, Some(replica))
+            && self.partitions[donor].is_covered(&self.roster.settings, replica)
             && self.has_room(replica, short, replica.stored_bytes)
     }
 
@@ -273,7 +286,8 @@ impl Layout<'_> {
                 member.partition == Some(name) || copies::may_keep(member, name, serving.slots(name), seen)
             };
             let mut held = self.names.iter().zip(&self.partitions).filter(|(name, _)| has(**name));
-            if held.all(|(_, partition)| partition.is_covered(settings, None)) {
+            let leaver = Replica::new(member, seen);
+            if held.all(|(_, partition)| partition.is_covered(settings, &leaver)) {
                 member.partition = None;
             }
         }

@@ -12,10 +12,7 @@ use tidemark_wire::{
 };
 
 use super::{Observations, REPLACE_AFTER, copies::Copies, served::served, trim::needed_to_trim};
-use crate::{
-    redundancy::{Redundancy, count_zones, voters_outlive_a_zone},
-    roster::Roster,
-};
+use crate::{ZoneRule, roster::Roster};
 
 /// Two reports can be a heartbeat apart, so a child that keeps up may seem to trail by most of this.
 const MOST_LAG_MS: u64 = 2000;
@@ -95,7 +92,8 @@ pub(crate) fn cancel(roster: &mut Roster, seen: &Observations, partitions: u16) 
 }
 
 pub(super) fn advance(roster: &mut Roster, seen: &Observations) {
-    let judge = Judge { roster, seen, copies: Copies::count(roster, seen) };
+    let zone_rule = ZoneRule::for_copies(&roster.settings, roster.members());
+    let judge = Judge { roster, seen, copies: Copies::count(roster, seen), zone_rule };
     let partitionings = roster.partitionings();
     let switch_to =
         |children: Partitioning| Splits { serving: children.factor, other: Some(roster.splits.serving) };
@@ -114,16 +112,26 @@ struct Judge<'a> {
     roster: &'a Roster,
     seen: &'a Observations,
     copies: Copies<'a>,
+    zone_rule: ZoneRule,
 }
 
 impl Judge<'_> {
     /// A partition's replicas, apart from those that are leaving or have been given up.
     fn staying(&self, partition: Partition) -> impl Iterator<Item = &Member> {
-        let is_lost =
-            |it: &Member| self.seen.is_dead(&it.address) || self.seen.has_lost_its_disk(&it.address);
+        self.living(partition).filter(|it| !it.draining)
+    }
+
+    fn living(&self, partition: Partition) -> impl Iterator<Item = &Member> {
         self.roster
             .members()
-            .filter(move |it| it.partition == Some(partition) && !it.draining && !is_lost(it))
+            .filter(move |it| it.partition == Some(partition) && !self.seen.is_lost(&it.address))
+    }
+
+    /// Whether a child's replicas outlive a zone, if its parent's do.
+    fn is_spread_like_parent(&self, child: Partition, parents: Partitioning) -> bool {
+        let parent =
+            parents.partitions().filter(|parent| parent.covers(child)).flat_map(|it| self.living(it));
+        self.zone_rule.allows(parent.map(|it| &it.zone), self.staying(child).map(|it| &it.zone))
     }
 
     fn ready_report(&self, member: &Member) -> Option<&Report> {
@@ -133,17 +141,13 @@ impl Judge<'_> {
     /// Whether all the children's replicas keep up, and each child is as safe from a lost disk or zone as its parent.
     fn can_switch(&self, children: Partitioning) -> bool {
         let served = served(self.roster, self.seen);
-        let counts_zones = voters_outlive_a_zone(self.roster.members());
         let keeps_up = |report: &Report| {
             report.checkpointed.is_some()
                 && report.applied_ms.iter().all(|(index, ms)| ms + MOST_LAG_MS >= served[index].by_best_ms)
         };
         children.partitions().all(|child| {
-            let parent = self.roster.partitionings().parent(child);
-            let is_spread =
-                counts_zones && parent.is_some_and(|parent| count_zones(self.staying(parent)) > 1);
-            let needed = Redundancy::new(self.roster.settings.copies_needed(), is_spread);
-            needed.is_met_by(self.staying(child).map(|replica| &replica.zone))
+            self.staying(child).count() >= self.roster.settings.copies_needed()
+                && self.is_spread_like_parent(child, self.roster.partitionings().serving)
                 && self.staying(child).all(|replica| self.ready_report(replica).is_some_and(keeps_up))
         })
     }

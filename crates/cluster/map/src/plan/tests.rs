@@ -12,6 +12,7 @@ mod disks;
 mod levels;
 mod phases;
 mod trims;
+mod zones;
 
 /// A roster, and nodes that keep sending their last heartbeat until they are stopped.
 struct Cluster {
@@ -48,6 +49,12 @@ impl Cluster {
 
     /// A name's first letter is its zone, and a name with "spare" in it is a spare's.
     fn start(&mut self, role: Role, names: &str) {
+        self.boot(role, names);
+        self.wait(0);
+    }
+
+    /// As [`Self::start`], before the leader has heard of them.
+    fn boot(&mut self, role: Role, names: &str) {
         for name in names.split(' ') {
             let identity = Identity {
                 address: name.into(),
@@ -70,7 +77,6 @@ impl Cluster {
                 },
             );
         }
-        self.wait(0);
     }
 
     fn stop(&mut self, name: &str) {

@@ -16,6 +16,7 @@ use super::{
     served::served,
 };
 use crate::{
+    ZoneRule,
     redundancy::{Redundancy, count_zones, voters_outlive_a_zone},
     roster::Roster,
 };
@@ -128,21 +129,26 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
 ///
 /// They must be in two zones if the voters can outlive a zone, and the partition has replicas in two that are not dead.
 /// A partition that was in three zones waits for a second even if that is dead: one lost zone would have left it two.
-/// That ends once it has all its replicas again, since nothing more will then come to replace the dead.
+/// That ends once it has all its replicas again, since nothing more will then come to replace the dead. A draining replica
+/// counts for as long as it is the second zone.
 pub(super) fn needed_to_trim(roster: &Roster, seen: &Observations) -> Vec<Redundancy> {
     let mut partitions = vec![Vec::new(); roster.settings.partitions.into()];
     for (number, member) in roster.serving_members() {
-        if !member.draining && seen.silence(&member.address) < AWAITED_FOR {
+        if seen.silence(&member.address) < AWAITED_FOR {
             partitions[number].push(member);
         }
     }
     let counts_zones = voters_outlive_a_zone(roster.members());
-    let lives = |member: &&Member| !seen.is_dead(&member.address) && !seen.has_lost_its_disk(&member.address);
+    let zone_rule = ZoneRule::for_copies(&roster.settings, roster.members());
+    let lives = |member: &&Member| !seen.is_lost(&member.address);
     let needed = |replicas: &Vec<&Member>| {
-        let all = || replicas.iter().copied();
+        let all = || replicas.iter().copied().filter(|member| !member.draining);
+        let living = replicas.iter().copied().filter(lives);
+        let drain_waits =
+            !zone_rule.allows(living.map(|it| &it.zone), all().filter(lives).map(|it| &it.zone));
         let is_short = all().filter(lives).count() < roster.settings.replicas.into();
         let is_spread = count_zones(all().filter(lives)) >= 2 || is_short && count_zones(all()) >= 3;
-        Redundancy::new(roster.settings.copies_needed(), counts_zones && is_spread)
+        Redundancy::new(roster.settings.copies_needed(), counts_zones && (is_spread || drain_waits))
     };
     partitions.iter().map(needed).collect()
 }

@@ -3,7 +3,7 @@
 //! The choice is saved in the roster first, and then carried out in the four groups, so that a leader that
 //! takes over halfway finishes the same change.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use tidemark_wire::{
     Address,
@@ -11,7 +11,7 @@ use tidemark_wire::{
 };
 
 use super::{Observations, REPLACE_FAILING_AFTER};
-use crate::roster::Roster;
+use crate::{ZoneRule, roster::Roster};
 
 /// Replaces one voter that is unfit or in a crowded zone, or makes up for those that a forced recovery dropped. `actual` are the map group's voters.
 pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet<Address>) {
@@ -42,36 +42,31 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
         seen.report(address).is_some_and(|report| !report.disk.is_failing) && seen.deafness(address).is_none()
     };
     let is_spare = |member: &&Member| !votes(member) && !is_unfit(member) && works(member);
-    let mut spares: Vec<&Member> = roster.members().filter(is_spare).collect();
-    let mut leaving = unfit.max_by_key(|member| seen.silence(&member.address));
-    if leaving.is_none()
-        && !roster.voters_changing
-        && let Some((voter, spare)) =
-            wider_spread(&Vec::from_iter(roster.members().filter(|it| votes(it))), &spares)
-    {
-        (leaving, spares) = (Some(voter), vec![spare]);
-    }
-    let leaving = leaving.map(|member| member.address.clone());
+    let spares = Vec::from_iter(roster.members().filter(is_spare));
+    let voters = Vec::from_iter(roster.members().filter(|it| votes(it)));
+    let mut unfit = Vec::from_iter(unfit);
+    unfit.sort_by_key(|member| Reverse(seen.silence(&member.address)));
 
-    let staying: Vec<&Member> = roster
-        .members()
-        .filter(|member| votes(member) && Some(&member.address) != leaving.as_ref())
-        .collect();
-    if leaving.is_none() && (staying.len() >= roster.voter_count || roster.voters_changing) {
-        return;
-    }
-    let crowding = |spare: &Member| staying.iter().filter(|voter| voter.zone == spare.zone).count();
-    spares.sort_by_key(|spare| (crowding(spare), spare.state != NodeState::Ready));
-    // Growing to an even number would add a node that can fail, and no failure that can be survived.
-    let wanted = if leaving.is_none() && staying.len() % 2 == 1 { 2 } else { 1 };
-    let Some(joining) = spares.get(..wanted) else {
-        if roster.voters_changing && leaving.is_some_and(|newcomer| !actual.contains(&newcomer)) {
+    let replace = |leaving| Swap::new(&voters, Some(leaving), &spares, 1);
+    let may_begin =
+        |swap: &Swap| is_changing || swap.leaving.is_some_and(is_lost) || swap.is_safe(roster, &voters);
+    let swap = unfit.iter().copied().filter_map(replace).find(may_begin).or_else(|| {
+        // Growing to an even number would add a node that can fail, and no failure that can be survived.
+        let grow = || Swap::new(&voters, None, &spares, 1 + voters.len() % 2);
+        let spread = wider_spread(&voters, &spares)
+            .map(|(voter, spare)| Swap { leaving: Some(voter), joining: vec![spare] });
+        let growth = || (voters.len() < roster.voter_count && unfit.is_empty()).then(grow).flatten();
+        spread.or_else(growth).filter(|swap| !is_changing && swap.is_safe(roster, &voters))
+    });
+    let Some(Swap { leaving, joining }) = swap else {
+        if is_changing && unfit.first().is_some_and(|newcomer| !actual.contains(&newcomer.address)) {
             fall_back(roster, actual);
         }
         return;
     };
 
-    for address in joining.iter().map(|spare| spare.address.clone()).collect::<Vec<_>>() {
+    let leaving = leaving.map(|member| member.address.clone());
+    for address in Vec::from_iter(joining.iter().map(|spare| spare.address.clone())) {
         let node = roster.node_mut(&address);
         (node.member.voter, node.outgoing) = (true, false);
     }
@@ -79,6 +74,40 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
         roster.node_mut(&leaving).outgoing = true;
     }
     roster.voters_changing = true;
+}
+
+/// One change of the voters.
+struct Swap<'a> {
+    leaving: Option<&'a Member>,
+    joining: Vec<&'a Member>,
+}
+
+impl<'a> Swap<'a> {
+    /// Picks `count` spares, if there are so many. Each is from the zone with the fewest voters, counting those picked before.
+    fn new(
+        voters: &[&'a Member],
+        leaving: Option<&'a Member>,
+        spares: &[&'a Member],
+        count: usize,
+    ) -> Option<Self> {
+        let mut swap = Self { leaving, joining: Vec::new() };
+        for _ in 0..count {
+            let crowding =
+                |spare: &Member| swap.outcome(voters).filter(|voter| voter.zone == spare.zone).count();
+            let left = spares.iter().copied().filter(|spare| !swap.joining.contains(spare));
+            let spare = left.min_by_key(|spare| (crowding(spare), spare.state != NodeState::Ready))?;
+            swap.joining.push(spare);
+        }
+        Some(swap)
+    }
+
+    fn outcome<'b>(&'b self, voters: &'b [&'b Member]) -> impl Iterator<Item = &'b Member> {
+        voters.iter().filter(|voter| Some(**voter) != self.leaving).chain(&self.joining).copied()
+    }
+
+    fn is_safe(&self, roster: &Roster, voters: &[&'a Member]) -> bool {
+        ZoneRule::allows_voters(roster.members(), voters, &Vec::from_iter(self.outcome(voters)))
+    }
 }
 
 /// Gives up a change that can't end, and has every group take the voters of the map's.
@@ -106,13 +135,21 @@ pub(crate) fn set_voter_count(roster: &mut Roster, count: usize) -> Result<(), S
     if fit < count {
         return Err(format!("{count} voters need {count} ready log nodes, and there are {fit}; start more"));
     }
+    let (voters, spares): (Vec<_>, Vec<_>) = (roster.members())
+        .filter(|member| roster.nodes[&member.address].is_chosen_voter() || is_fit(member))
+        .partition(|member| roster.nodes[&member.address].is_chosen_voter());
+    let growth = Swap::new(&voters, None, &spares, count.saturating_sub(voters.len()));
+    if growth.is_some_and(|growth| !growth.is_safe(roster, &voters)) {
+        return Err(format!("one zone would have most of {count} voters; start a log node in another zone"));
+    }
     roster.voter_count = count;
     while let chosen = roster.voters()
         && chosen.len() > count
     {
         let voters = || roster.members().filter(|member| chosen.contains(&member.address));
         let crowding = |member: &Member| voters().filter(|voter| voter.zone == member.zone).count();
-        let leaving = voters().max_by_key(|member| (!is_fit(member), crowding(member)));
+        let leaving = voters()
+            .max_by_key(|member| (member.state == NodeState::Down, crowding(member), !is_fit(member)));
         let leaving = leaving.expect("there are more voters than wanted").address.clone();
         roster.node_mut(&leaving).outgoing = true;
         roster.voters_changing = true;

@@ -91,7 +91,7 @@ impl Layout<'_> {
         {
             return Some(Step::UseSpare(place));
         }
-        let mut trade = None;
+        let mut trades = Vec::new();
         for &other in whole {
             let (donor, theirs) = (&self.partitions[other], &spreads[other]);
             for (place, offered) in donor.staying.iter().enumerate().filter(|(_, it)| spread.lacks(it)) {
@@ -109,9 +109,12 @@ impl Layout<'_> {
                     .iter()
                     .rposition(|given| is_fair(given) && fits(given))
                     .filter(|_| donor.staying.len() > 1);
-                trade = trade.or(given.map(|given| Step::Trade(given, (other, place))));
+                // Only a kept copy then stands for the donor's second zone, which is worth it only for a second of one's own.
+                let is_risky = !donor.keeps_zones_without(offered);
+                let given = given.filter(|_| !is_risky || spread.zones() == 1);
+                trades.extend(given.map(|given| (is_risky, Step::Trade(given, (other, place)))));
             }
         }
-        trade
+        trades.into_iter().min_by_key(|(is_risky, _)| *is_risky).map(|(_, trade)| trade)
     }
 }

@@ -22,10 +22,12 @@ use std::{
 use futures::future::join_all;
 use tidemark_core::{Partition, SlotRange};
 use tidemark_env::Disk;
+use tidemark_map::ZoneRule;
 use tidemark_store::{Shelf, StoreError};
 use tidemark_wire::{
+    Address,
     erasure::HasCopy,
-    map::{Claim, NodeState},
+    map::{Claim, Member, NodeState},
     shard::Room,
 };
 use tokio::{
@@ -150,8 +152,7 @@ impl<'a> Custody<'a> {
                         {
                             claim = Claim::Partition(partition);
                         }
-                        ready + self.unready_copies(partition, slots).await
-                            >= self.replicas_that_replace_a_copy(slots).await
+                        self.is_replaced(partition, slots).await
                     }
                     None => self.has_every_partition_a_copy().await,
                 };
@@ -175,7 +176,7 @@ impl<'a> Custody<'a> {
         let serving = self.shard.map().serving();
         for partition in serving.partitions() {
             if self.shard.ready_replicas(partition).is_empty()
-                && self.unready_copies(partition, serving.slots(partition)).await == 0
+                && self.unready_copies(partition, serving.slots(partition)).await.is_empty()
             {
                 return false;
             }
@@ -265,14 +266,16 @@ impl<'a> Custody<'a> {
 
     /// The partition's replicas that are up to date but not ready, if this shard can't be ready before its copy has gone.
     /// Two that have traded places would otherwise wait for each other.
-    async fn unready_copies(&self, partition: Partition, slots: SlotRange) -> usize {
+    async fn unready_copies(&self, partition: Partition, slots: SlotRange) -> Vec<Address> {
         if !self.shard.erasure.keeps_overdue_copy() {
-            return 0;
+            return Vec::new();
         }
         let (map, call, deadline) = (self.shard.map(), HasCopy { slots }, Instant::now() + CALL_TIME);
         let unready = map.holders(partition).filter(|peer| peer.state == NodeState::CatchingUp);
-        let replies = join_all(unready.map(|peer| self.shard.rpc.call(&peer.address, &call, deadline))).await;
-        replies.into_iter().filter(|reply| matches!(reply, Ok(true))).count()
+        let ask = async |peer: &Member| {
+            self.shard.rpc.call(&peer.address, &call, deadline).await.ok()?.then(|| peer.address.clone())
+        };
+        join_all(unready.map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Whether the shard's present partition would lose nothing that it needs.
@@ -288,16 +291,26 @@ impl<'a> Custody<'a> {
         self.shard.map().settings.replicas.into()
     }
 
-    /// One fewer on a full disk or while an erasure waits, but always enough that one of them may be lost.
-    async fn replicas_that_replace_a_copy(&self, slots: SlotRange) -> usize {
+    /// Whether a kept copy's partition has all its replicas again, and a second zone if it is to have one. One replica fewer
+    /// will do on a full disk or while an erasure waits, but always enough that one of them may be lost.
+    async fn is_replaced(&self, partition: Partition, slots: SlotRange) -> bool {
+        let mut copies = self.unready_copies(partition, slots).await;
+        copies.extend(
+            self.shard.ready_replicas(partition).into_iter().filter(|peer| *peer != self.shard.address),
+        );
         // A copy that can't follow the log would make up for no such loss, so it is not worth this shard's service.
         if self.shard.erasure.keeps_overdue_copy() && self.is_left_behind(slots).await {
-            return 1;
+            return !copies.is_empty();
         }
         let space = self.shard.on_disk(|disk| disk.space()).await;
         let is_full = space.is_ok_and(|space| Needs::default().room(space) != Room::Holds);
         let is_urgent = is_full || self.shard.erasure.has_turn() || self.shard.erasure.keeps_overdue_copy();
-        (self.replicas() - usize::from(is_urgent)).max(self.shard.map().settings.copies_needed())
+        let map = self.shard.map();
+        let awaited = map.holders(partition).filter(|peer| peer.state != NodeState::Down);
+        let present = map.holders(partition).filter(|peer| copies.contains(&peer.address));
+        copies.len() >= (self.replicas() - usize::from(is_urgent)).max(map.settings.copies_needed())
+            && ZoneRule::for_copies(&map.settings, &map.members)
+                .allows(awaited.map(|peer| &peer.zone), present.map(|peer| &peer.zone))
     }
 
     /// Whether a kept copy can't follow the log: that is trimmed past it, or has lost commits that it has now handed over.

@@ -1,6 +1,6 @@
 //! `tidemark status`.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use indicatif::HumanBytes;
@@ -97,7 +97,8 @@ fn describe(status: &Status) -> String {
             nodes,
         ),
     ];
-    parts.extend(status.headroom.as_ref().map(describe_headroom));
+    let lack_zones = status.zone_shortfalls.iter().any(|it| it.partition.is_none());
+    parts.extend(status.headroom.as_ref().map(|headroom| describe_headroom(headroom, lack_zones)));
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.closed.iter().map(|closed| format!("Searches are refused: {}.", closed.message)));
     parts.extend((status.doubts > 0).then(|| super::doubts::summary(status.doubts)));
@@ -131,7 +132,7 @@ fn describe_throttles(status: &Status) -> Vec<String> {
     causes.into_iter().map(|cause| format!("Puts get this answer: {}.", inert(cause))).collect()
 }
 
-fn describe_headroom(Headroom { load, shard, zone }: &Headroom) -> String {
+fn describe_headroom(Headroom { load, shard, zone }: &Headroom, voters_lack_zones: bool) -> String {
     let line = |kind, AfterLoss { lost, partition, load, survives }: &AfterLoss| {
         let (lost, pool) =
             (inert(lost), partition.map_or("the gateways".into(), |it| format!("partition {it}")));
@@ -147,7 +148,12 @@ fn describe_headroom(Headroom { load, shard, zone }: &Headroom) -> String {
             ),
         }
     };
-    let zone = zone.as_ref().map(|zone| line("zone", zone)).unwrap_or_default();
+    // Headroom counts only shards and gateways.
+    let zone = zone
+        .as_ref()
+        .filter(|zone| !(zone.survives && voters_lack_zones))
+        .map(|zone| line("zone", zone))
+        .unwrap_or_default();
     format!("The load is {:.0}% of the capacity.{}{zone}", 100.0 * load, line("shard", shard))
 }
 
@@ -215,13 +221,15 @@ fn describe_archive(status: &Status) -> Option<String> {
 }
 
 fn describe_shortfall(ZoneShortfall { partition, zones, wanted }: &ZoneShortfall) -> String {
-    let (what, role) = match partition {
-        Some(partition) => (format!("Partition {partition} is"), "shard"),
-        None => ("The voters are".into(), "log node"),
-    };
-    format!(
-        "{what} ready in {zones} of {wanted} zones. If that lasts, start a {role} in a zone that is missing."
-    )
+    match partition {
+        Some(partition) => format!(
+            "Partition {partition} is ready in {zones} of {wanted} zones. If that lasts, start a shard in a zone that is missing."
+        ),
+        None => format!(
+            "The voters are ready in {zones} of {wanted} zones, so the loss of one may take most of them. If that lasts, start a \
+             log node in a zone that has none, or the fewest."
+        ),
+    }
 }
 
 /// Says so if the node is draining and no other has been given its work, since it would wait for ever.
@@ -230,16 +238,33 @@ fn waiting_drain(node: &NodeStatus, nodes: &[NodeStatus], replicas: u16) -> Opti
         return None;
     }
     let staying = || nodes.iter().filter(|other| !other.draining && other.state != NodeState::Down);
+    let has_zones = |role, count| {
+        let kept = nodes.iter().filter(|other| other.role == role && !other.draining);
+        BTreeSet::from_iter(kept.map(|other| &other.zone)).len() >= count
+    };
     let work = match node.partition {
         Some(partition) => {
             let holders = staying().filter(|other| other.partition == node.partition).count();
-            (holders < replicas.into()).then(|| format!("partition {partition}; start another shard"))
+            let mut zones =
+                staying().filter(|other| other.partition == node.partition).map(|other| &other.zone);
+            let first = zones.next();
+            let is_second_zone = first != Some(&node.zone) && zones.all(|zone| Some(zone) == first);
+            if holders < replicas.into() {
+                Some(format!("partition {partition}; start another shard"))
+            } else {
+                (is_second_zone && replicas > 1 && has_zones(NodeRole::Shard, 2)).then(|| {
+                    format!("partition {partition} in a second zone; start another shard in its zone")
+                })
+            }
         }
         None => {
             // A successor shows as a voter from the moment it is chosen, which makes the voters an even number.
             let is_handing_over = nodes.iter().filter(|other| other.voter).count().is_multiple_of(2);
             let has_spare = staying().any(|other| other.role == NodeRole::Log && !other.voter);
-            (node.voter && !is_handing_over && !has_spare).then(|| "its vote; start another log node".into())
+            // A spare that has not been chosen would give one zone most of the voters.
+            let place = if has_spare { " in its zone" } else { "" };
+            (node.voter && !is_handing_over && (!has_spare || has_zones(NodeRole::Log, 3)))
+                .then(|| format!("its vote; start another log node{place}"))
         }
     }?;
     Some(format!("{} is draining, but no node has taken {work}, or undrain it.", inert(&node.address)))

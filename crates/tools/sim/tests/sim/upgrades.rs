@@ -264,7 +264,7 @@ async fn a_draft_is_read_by_the_same_rules_as_the_filings_that_it_quotes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_forced_recovery_from_before_the_finish_does_not_take_the_level_back() {
-    let (cluster, client) = loaded(Shape { gateways: 1, ..Shape::default() }).await;
+    let (cluster, client) = loaded(Shape::default()).await;
     roll(&cluster, &cluster.all(), NEW).await;
     let logs = cluster.with_role(Role::Log);
     let old_disk = cluster.bed.disk(&logs[0]).snapshot();
