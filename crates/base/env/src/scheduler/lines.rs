@@ -59,7 +59,7 @@ pub(super) struct Lines<Job> {
     waiting: BTreeMap<Stake, Waiting<Job>>,
     /// What the callers with no waiting job have had.
     resting: BTreeMap<Stake, f64>,
-    /// The most that a caller had had when its search started.
+    /// It rises with the time that is served, and is at least what any caller had had when its search started.
     level: f64,
     /// These two are by [`Kind`].
     lengths: [usize; 2],
@@ -102,8 +102,13 @@ impl<Job> Lines<Job> {
         time.as_secs_f64() * self.cores as f64 / share(stake)
     }
 
+    /// What a caller has had if it has all its credit.
+    fn least(&self, stake: Stake) -> f64 {
+        self.level - self.all_cores_for(MOST_CREDIT, stake)
+    }
+
     fn had(&self, stake: Stake) -> f64 {
-        let least = self.level - self.all_cores_for(MOST_CREDIT, stake);
+        let least = self.least(stake);
         let rested = || self.resting.get(&stake).map_or(least, |had| had.max(least));
         self.waiting.get(&stake).map_or_else(rested, |waiting| waiting.had)
     }
@@ -161,11 +166,18 @@ impl<Job> Lines<Job> {
         }
     }
 
-    /// Counts a turn, the first or a later one, against its caller.
-    pub fn charge(&mut self, stake: Stake, length: Duration) {
+    /// Counts a turn, the first or a later one, against its caller. `begun` has the callers of the other jobs that have started.
+    ///
+    /// The level rises too. Otherwise a stream of rested callers would all enter below one that has been charged for its first
+    /// round, and that one would never be served. It rises by only half the turn's part for each share, so that callers that
+    /// never rest still use up their credit.
+    pub fn charge(&mut self, stake: Stake, length: Duration, begun: impl Iterator<Item = Stake>) {
         // Look-ups have that much in hand, and a flood of them must use it up.
         let most = self.level + self.all_cores_for(HEAD_START + MOST_DEBT, stake);
-        let had = most.min(self.had(stake) + length.as_secs_f64() / share(stake));
+        let had = most.min(self.had(stake).max(self.least(stake)) + length.as_secs_f64() / share(stake));
+        let others = begun.filter(|it| !self.waiting.contains_key(it)).chain(self.waiting.keys().copied());
+        let shares = share(stake) + others.filter(|&it| it != stake).map(share).sum::<f64>();
+        self.level += length.as_secs_f64() / shares / 2.0;
         match self.waiting.get_mut(&stake) {
             Some(waiting) => waiting.had = had,
             None => _ = self.resting.insert(stake, had),

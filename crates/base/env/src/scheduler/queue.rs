@@ -329,7 +329,8 @@ impl<New, Parked> Queue<New, Parked> {
         self.running.retain(|running| running.job != turn.job);
         let length = now - turn.began;
         self.busy += length;
-        self.lines.charge(turn.stake, length);
+        let begun = self.running.iter().chain(self.parked.iter().map(|(turn, _)| turn));
+        self.lines.charge(turn.stake, length, begun.map(|turn| turn.stake));
         if turn.served.is_zero() {
             // Time that another program took from the turn counts too: the next job has waited for it.
             self.lines.note_first_turn(turn.kind, length.min(STALL));
@@ -585,6 +586,25 @@ mod tests {
         }
         let load = machine.queue.load(machine.now);
         assert_eq!((load.least_wait, machine.run(26)), (load.wait, String::from_iter('a'..='z')));
+    }
+
+    #[test]
+    fn a_stream_of_rested_callers_starves_none_that_has_just_had_a_round() {
+        let (mut machine, mut callers) = (Machine::new(), 2..);
+        machine.add_for(stake(1, 1), Kind::Lookup, 'p', 1);
+        machine.run(1);
+        let mut add_rested = |machine: &mut Machine| {
+            for caller in callers.by_ref().take(20_usize.saturating_sub(machine.queue.waiting())) {
+                machine.add_for(stake(caller, 1), Kind::Search, 'r', 2);
+            }
+        };
+        add_rested(&mut machine);
+        machine.add_for(stake(1, 1), Kind::Search, 's', 2);
+        let passed = (0..1000).take_while(|_| {
+            add_rested(&mut machine);
+            machine.run(1) == "r"
+        });
+        assert!(passed.count() <= 50);
     }
 
     #[test]
