@@ -20,6 +20,7 @@ mod doubt_index;
 pub mod earlier;
 mod fact;
 mod filter_index;
+mod layers;
 mod order;
 mod orders;
 mod receipts;

@@ -5,8 +5,8 @@ mod audit;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DocKey, SLOTS};
-use tidemark_seals::{Edition, EndedOrders, Orders, RuleId, StandingOrders};
+use tidemark_core::{DocKey, SLOTS, Since};
+use tidemark_seals::{Edition, EndedOrders, OrderId, Orders, RuleId, StandingOrders};
 
 pub use self::audit::LastEvents;
 use crate::Call;
@@ -17,6 +17,8 @@ use crate::Call;
 pub struct GetOrders {
     pub standing: Edition,
     pub ended: Edition,
+    /// The standing orders whose filters the caller has, ascending. The reply leaves those filters empty.
+    pub has_filters: Since<8, Vec<OrderId>>,
 }
 
 impl Call for GetOrders {

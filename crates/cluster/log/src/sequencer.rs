@@ -3,6 +3,7 @@
 mod commit_clock;
 mod driver;
 mod holdback;
+mod lull;
 mod resumption;
 #[cfg(test)]
 mod samples;
@@ -28,8 +29,8 @@ use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{
-        Action, Decision, Hold, Kept, Leads, Order, Owner, PutCheck, PutMark, Records, SequencerStatus,
-        Submit, Write,
+        Action, Decision, Hold, Kept, Leads, Order, Owner, PutCheck, PutMark, Records, Rejection,
+        SequencerStatus, Submit, Write,
     },
     recovery::Recoveries,
     seals::{ChangedOrders, GetOrders},
@@ -39,10 +40,13 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::state::{Outcome, Tick, Ticked, format1};
 pub use self::{
     driver::{Driver, SHORTEST_GAP},
     state::{ORDER_LIFETIME_COMMITS, State, one_reply},
+};
+use self::{
+    lull::Lulls,
+    state::{Outcome, Tick, Ticked, format1},
 };
 use crate::{placement, store::BatchStore};
 
@@ -126,6 +130,7 @@ pub struct Sequencer {
     queue: mpsc::UnboundedSender<Waiting>,
     queue_room: Arc<Semaphore>,
     pub refuses_deletes: Arc<AtomicBool>,
+    lulls: Arc<Lulls>,
 }
 
 /// An order on its way to the driver.
@@ -155,7 +160,19 @@ impl Sequencer {
     ) -> (Self, mpsc::UnboundedReceiver<Waiting>) {
         let (queue, waiting) = mpsc::unbounded_channel();
         let queue_room = Arc::new(Semaphore::new(QUEUE_WEIGHT));
-        (Self { index, me, group, store, queue, queue_room, refuses_deletes: Arc::default() }, waiting)
+        (
+            Self {
+                index,
+                me,
+                group,
+                store,
+                queue,
+                queue_room,
+                refuses_deletes: Arc::default(),
+                lulls: Arc::default(),
+            },
+            waiting,
+        )
     }
 
     pub async fn watch_untrimmed_deletes(self) {
@@ -192,12 +209,21 @@ impl Sequencer {
         if matches!(order.action, Action::PlaceHold { .. }) && self.store.is_filling().await {
             return Err(Refusal::DiskFull);
         }
+        let is_write = matches!(order.action, Action::Write(_));
+        if matches!(order.action, Action::ChangeOrders(_))
+            && let Some(wait) = self.lulls.wait(Instant::now())
+        {
+            sleep(wait).await;
+        }
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
         let _ = self.queue.send(Waiting { order, leads, puts, checks, known_step, done, room });
         let outcome =
             outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))?;
+        if is_write && matches!(outcome, Err(Rejection::RulesChanged)) {
+            self.lulls.note_turned_away(Instant::now());
+        }
         Ok(Decision { outcome, last_step: self.group.read(|state| state.last_step(self.index)) })
     }
 
@@ -242,10 +268,14 @@ impl Sequencer {
     pub async fn changed_orders(&self, known: GetOrders) -> Result<ChangedOrders, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(|state| ChangedOrders {
+        let mut changed = self.group.read(|state| ChangedOrders {
             standing: state.seal_orders().standing_unless(known.standing),
             ended: state.seal_orders().ended_unless(known.ended),
-        }))
+        });
+        if let Some(standing) = changed.standing.as_mut().and_then(Arc::get_mut) {
+            standing.leave_out_filters(&known.has_filters.0);
+        }
+        Ok(changed)
     }
 
     /// Reflects every order that has been acknowledged.

@@ -1,6 +1,8 @@
 //! Reading and changing the orders to seal by filter.
 
-use tidemark_core::{CommitStamp, Index};
+use std::sync::Arc;
+
+use tidemark_core::{CommitStamp, Index, Since};
 use tidemark_seals::{EndedOrder, Kinship, OrderChange, Orders, RuleId, StandingOrder};
 use tidemark_wire::{
     Refusal,
@@ -28,9 +30,16 @@ impl LogClient {
     /// All the orders, with every change that has been acknowledged.
     pub async fn seal_orders(&self, deadline: Instant) -> Result<Orders, Refusal> {
         let known = self.last_seal_orders();
-        let request = GetOrders { standing: known.standing.edition, ended: known.ended.edition };
-        let ChangedOrders { standing, ended } =
+        let has_filters = Since(known.standing.long_ones().collect());
+        let request = GetOrders { standing: known.standing.edition, ended: known.ended.edition, has_filters };
+        let ChangedOrders { mut standing, mut ended } =
             self.ask_leader(Index::Keyword, &request, deadline).await.reply?;
+        if let Some(standing) = &mut standing {
+            Arc::get_mut(standing).expect("it has just been read").succeed(&known.standing);
+        }
+        if let Some(ended) = &mut ended {
+            Arc::get_mut(ended).expect("it has just been read").succeed(&known.ended);
+        }
         let orders =
             Orders { standing: standing.unwrap_or(known.standing), ended: ended.unwrap_or(known.ended) };
         *self.seal_orders.lock() = orders.clone();
