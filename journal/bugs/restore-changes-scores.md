@@ -13,7 +13,7 @@ The restore turned every put that matches a rule into a keyword delete, which ta
 It looks the matching puts up, and restores as they are those that a delete already seals.
 
 ## Test
-`backup::seals::a_filing_that_matches_a_rule_and_is_sealed_already_stays_in_the_restored_statistics`.
+`backup::seals::a_filing_that_matches_a_rule_and_is_sealed_already_is_restored_outside_the_statistics`.
 
 ## Cost
 One look-up for each file that has a match, and a read of the rules' edition.

@@ -2,20 +2,22 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::Filter;
+use tidemark_core::{Commit, Filter};
 
 /// It has no default, so whoever makes a read must say whose it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
     Whole,
     Behind(Wall),
+    /// From level 8 on. A document must also pass at this keyword commit, which is the one that a fresh search would pin.
+    BehindAlsoAt(Wall, Commit),
 }
 
 impl Scope {
     pub fn wall(&self) -> Option<&Wall> {
         match self {
             Self::Whole => None,
-            Self::Behind(wall) => Some(wall),
+            Self::Behind(wall) | Self::BehindAlsoAt(wall, _) => Some(wall),
         }
     }
 }

@@ -13,6 +13,7 @@ use tidemark_core::{
 };
 
 use crate::{
+    doubt_log::DoubtLog,
     gaps::{Event, Gaps, OpenGaps},
     table::{Born, Contender, Document, Joining, NotedRemoval, Ordinal, Table},
     tombstones::SavedTombstones,
@@ -31,6 +32,7 @@ const SWEPT_A_TOMBSTONE: usize = 8;
 pub struct Documents {
     pub table: Table,
     pub gaps: Gaps,
+    pub doubt_log: DoubtLog,
     pub tombstones: SavedTombstones,
     /// Each index's oldest readable commit by its manifest. Not even a restart makes an older one readable.
     pub oldest_saved: Mutex<Commits>,
@@ -133,12 +135,14 @@ impl Documents {
 
     /// Notes a doubt of the newest keyword commit that has been sealed.
     pub fn doubt(&self, ordinal: Ordinal, commit: Commit, doubt: &Doubt) {
+        self.doubt_log.note(commit, ordinal);
         self.add_fact(ordinal, Event::delete(Index::Keyword, commit), |it| it.add_doubt(commit, doubt));
     }
 
     /// The same for a settlement.
     pub fn settle(&self, ordinal: Ordinal, commit: Commit, settled: &Settled) {
         self.last_release.fetch_max(commit.0, Ordering::Release);
+        self.doubt_log.note(commit, ordinal);
         self.add_fact(ordinal, Event::put(Index::Keyword, commit), |it| it.add_settled(commit, settled));
     }
 

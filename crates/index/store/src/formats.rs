@@ -10,7 +10,10 @@ use tidemark_requests::Content;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 use tidemark_vector::{DenseSegment, TokenSegment};
 
-use crate::segment::{Keyed, Keys};
+use crate::{
+    segment::{Keyed, Keys},
+    view::WithheldRows,
+};
 
 pub trait IndexFormat: Keyed {
     const INDEX: Index;
@@ -46,6 +49,7 @@ pub struct KeywordFormat {
     pub fields: FieldsSegment,
     /// The size of `fields`, which rows share in proportion to their values.
     fields_bytes: usize,
+    pub withheld: WithheldRows,
 }
 
 /// Building takes up to 40 times the size of the texts and fields, if all their words or names differ. Merging takes
@@ -119,7 +123,7 @@ impl Format for KeywordFormat {
     fn open(sections: &Sections) -> Result<Self, Damaged> {
         let (text, fields) = (KeywordSegment::open(sections)?, FieldsSegment::open(sections)?);
         let fields_bytes = fields.sizes().map(|(name, bytes)| name.len() + bytes).sum();
-        Ok(Self { text, fields, fields_bytes })
+        Ok(Self { text, fields, fields_bytes, withheld: WithheldRows::default() })
     }
 
     fn row_bytes(&self, row: u32) -> u64 {

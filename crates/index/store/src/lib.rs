@@ -20,6 +20,7 @@ mod cell_table;
 mod config;
 mod corpus;
 mod documents;
+mod doubt_log;
 mod erasure;
 mod error;
 mod first_arrivals;

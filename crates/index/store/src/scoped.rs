@@ -33,7 +33,9 @@ impl<'a> Scoped<'a> {
     pub fn unless_walled(self) -> Result<&'a Store, ReadError> {
         match self.scope {
             Scope::Whole => Ok(self.store),
-            Scope::Behind(_) => Err(ReadError::Invalid("this read can't be made behind a wall".into())),
+            Scope::Behind(_) | Scope::BehindAlsoAt(..) => {
+                Err(ReadError::Invalid("this read can't be made behind a wall".into()))
+            }
         }
     }
 }

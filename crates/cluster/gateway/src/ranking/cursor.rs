@@ -3,10 +3,14 @@
 //! A cursor's checksum binds it to one cluster and one query, and catches damage. Anyone can compute it, so a place
 //! must grant nothing. A search's place names seals, which count only if the gateway has signed the cursor too.
 
+use std::collections::BTreeSet;
+
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_api::{ApiError, CURSOR_BEFORE_UPGRADE, ErrorCode};
-use tidemark_core::{Formats, View};
+use tidemark_core::{Formats, Since, View, short_hash};
+
+use super::Ranked;
 
 /// The first byte of a cursor.
 const VERSION: u8 = 1;
@@ -17,6 +21,29 @@ const CHECKSUM_BYTES: usize = 12;
 pub struct Place {
     pub view: View,
     pub offset: u32,
+    /// Behind a wall, a hash of the hits before the place. A filing that crosses the wall leaves or joins a list at any commit.
+    pub passed: Since<8, Option<u64>>,
+}
+
+impl Place {
+    pub fn new(view: View, offset: usize) -> Self {
+        Self { view, offset: offset as u32, passed: Since(None) }
+    }
+
+    /// It can be taken up only in a ranking that begins with the same hits.
+    pub fn after(view: View, hits: &[Ranked]) -> Self {
+        let keys = BTreeSet::from_iter(hits.iter().map(|hit| hit.key));
+        Self { passed: Since(Some(short_hash(&keys))), ..Self::new(view, hits.len()) }
+    }
+
+    pub fn check_in(&self, ranking: &[Ranked]) -> Result<(), ApiError> {
+        let before = || &ranking[..ranking.len().min(self.offset as usize)];
+        if self.passed.0.is_none() || self.passed == Self::after(self.view, before()).passed {
+            return Ok(());
+        }
+        let message = "the earlier pages of this list have changed, so this one could skip or repeat hits. Begin the list again";
+        Err(ApiError::new(ErrorCode::ViewExpired, message))
+    }
 }
 
 /// Writes and reads the cursors of one listing.
@@ -82,7 +109,7 @@ mod tests {
     use super::*;
 
     fn place() -> Place {
-        Place { view: View { at: "7.8.9".parse().unwrap(), seals: "8.8.300".parse().unwrap() }, offset: 20 }
+        Place::new(View { at: "7.8.9".parse().unwrap(), seals: "8.8.300".parse().unwrap() }, 20)
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, Commits, DocKey, Level, Partitioning, SlotRange, Stake, View};
+use tidemark_core::{Commit, Commits, DocKey, Index, Level, Partitioning, SlotRange, Stake, View};
 use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
@@ -52,6 +52,8 @@ pub struct Pin<'a> {
     caller: Option<&'a Caller>,
     pub wanted: &'a Wanted,
     pub at: Commits,
+    /// The keyword commit that a fresh search would pin, or the pin's own if that is later.
+    now: Commit,
     /// The level that the attempt follows, here and on the shards.
     pub(super) rules: Level,
     seat: Seat,
@@ -68,7 +70,7 @@ impl<'a> Pin<'a> {
         content: &'a ContentRoom,
         caller: Option<&'a Caller>,
         wanted: &'a Wanted,
-        at: Commits,
+        (at, now): (Commits, Commit),
         seat: Seat,
     ) -> Self {
         Self {
@@ -78,6 +80,7 @@ impl<'a> Pin<'a> {
             caller,
             wanted,
             at,
+            now,
             rules: wanted.rules.unwrap_or_else(|| barriers.rules()),
             seat,
             earlier: barriers.seen(),
@@ -122,7 +125,7 @@ impl<'a> Pin<'a> {
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
     }
 
-    fn is_walled(&self) -> bool {
+    pub fn is_walled(&self) -> bool {
         self.caller.is_some_and(Caller::is_walled)
     }
 
@@ -213,10 +216,13 @@ impl<'a> Pin<'a> {
         let newest = self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.newest).unwrap_or_default();
         let mut fence =
             self.passed.get().map_or(Commit::ZERO, |seen| seen.terms.fence.needed_for(self.at.keyword));
-        let scope = self.caller.map_or(Scope::Whole, Caller::scope);
-        if scope.wall().is_some() {
-            // A wall tests the keyword rows, whichever index is read.
-            fence = fence.max(self.at.keyword);
+        let mut scope = self.caller.map_or(Scope::Whole, Caller::scope);
+        // A wall tests the keyword rows, whichever index is read.
+        if let Scope::Behind(wall) = scope {
+            (scope, fence) = match self.rules >= Level::L8 {
+                true => (Scope::BehindAlsoAt(wall, self.now), fence.max(self.now)),
+                false => (Scope::Behind(wall), fence.max(self.at.keyword)),
+            };
         }
         let history = newest.map(|stamp| (stamp.commit, stamp.hash));
         let stake = self.caller.map_or(Stake::CLUSTER, Caller::stake);
@@ -249,8 +255,9 @@ impl<'a> Pin<'a> {
     fn failure(&self, at: Commits, partition: u16, error: CallError) -> Failure {
         match error {
             // Only commits that the client named can be too old for good.
-            CallError::Refused(Refusal::Expired { index, .. })
-                if self.wanted.at[index] != Some(at[index]) =>
+            CallError::Refused(Refusal::Expired { index, wanted, .. })
+                if self.wanted.at[index] != Some(at[index])
+                    || (index, wanted) == (Index::Keyword, self.now) && wanted != at.keyword =>
             {
                 let moved_on =
                     || unavailable(format!("partition {partition} has moved on from the pinned commits"));

@@ -146,7 +146,8 @@ impl Views {
             // there, so that a person never sees time step back. On a busy one, that would raise every session.
             let is_quiet = MAX_OPEN_REQUESTS - self.open_requests.available_permits() <= QUIET_REQUESTS;
             let follows = is_quiet && rose.elapsed() < ANSWERED_FOR;
-            let at = wanted.commits(if follows { watermark.merge(answered) } else { watermark });
+            let fresh = if follows { watermark.merge(answered) } else { watermark };
+            let at = wanted.commits(fresh);
             let applied = seat.wave.survey.nearest(at);
             let Some((index, commit)) =
                 at.iter().find(|(index, at)| at.0 > applied[*index].0 + COMMITS_AHEAD)
@@ -157,7 +158,7 @@ impl Views {
                     &self.content,
                     caller,
                     wanted,
-                    at,
+                    (at, fresh.keyword.max(at.keyword)),
                     seat,
                 ));
             };

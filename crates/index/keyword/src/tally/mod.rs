@@ -12,6 +12,7 @@ mod recent;
 mod recount;
 mod roots;
 mod stems;
+mod subset;
 
 use std::sync::Arc;
 
@@ -28,6 +29,7 @@ pub(crate) use recount::VisibleRows;
 use recount::{Recounts, length_of};
 use roots::Roots;
 use stems::{StemChange, Stems};
+pub use subset::Subset;
 
 use crate::{KeywordSegment, Stop, word_key::WordKey};
 

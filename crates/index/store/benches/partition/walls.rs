@@ -2,7 +2,7 @@
 
 use std::{ops::Bound, sync::Arc, time::Duration};
 
-use tidemark_core::{Condition, Filter, Index, Scalar};
+use tidemark_core::{Condition, Filter, Index, Level, Scalar};
 use tidemark_requests::{DenseStage, Fetch, Gather, KeywordStage, Prepare, Scope, Wall};
 use tidemark_store::{Scoped, Tier};
 use tidemark_text::Syntax;
@@ -94,7 +94,8 @@ impl Bench {
         let text = Arc::new(tidemark_text::Query::parse(&query.wording.text, syntax).unwrap());
         let dense = self.dense_request(query);
         let prepare = Prepare { at: dense.view.at, query: Some(text.clone()), gaps: None };
-        let statistics = Arc::new(store.prepare(&prepare, &|| false).unwrap().statistics.unwrap());
+        let prepared = Level::NEWEST.apply(|| store.prepare(&prepare, &|| false));
+        let statistics = Arc::new(prepared.unwrap().statistics.unwrap());
         let tokens =
             Some(Arc::new(Vectors::quantize(&query.tokens, self.corpus.shape().token_dims).unwrap()));
         let request = Gather { keyword: Some(KeywordStage { query: text, statistics }), tokens, ..dense };

@@ -18,7 +18,7 @@ use crate::{
     segment::{Location, Segment},
     store::with_index,
     table::{Document, Ordinal, Version},
-    view::{Halt, Pinned, Reader, Screen, are_in_step, check, texts_of},
+    view::{Halt, Pinned, Reader, Screened, are_in_step, check, texts_of},
 };
 
 /// A read ends with the document that takes its content past this. The caller asks again for the rest.
@@ -295,18 +295,17 @@ impl Scoped<'_> {
         let pinned = Pinned::new(store, request.at)?;
         check_seals()?;
         let text_at = if F::INDEX == Index::Keyword { request.at } else { request.text_at };
-        let screened = |wall| {
-            let keyword = Pinned::new(&self.keyword, text_at)?;
-            Ok::<_, ReadError>((self.screen(wall, &keyword.snapshot.segments)?, keyword))
+        let screened = match self.scope.wall() {
+            Some(_) => self.screened(&Pinned::new(&self.keyword, text_at)?)?,
+            None => None,
         };
-        let screened = self.scope.wall().map(screened).transpose()?;
         let is_walled = |key: DocKey| {
-            let Some((screen, keyword)) = &screened else { return false };
+            let Some(screen) = &screened else { return false };
             let ordinal = self.documents.table.find_all([key].into_iter())[0];
             ordinal.zip(seals).is_none_or(|(ordinal, seals)| {
                 let mut view = View { at: Commits { keyword: text_at, ..seals }, seals };
                 view.at[F::INDEX] = request.at;
-                !self.passes(ordinal, &view, (screen, keyword), &pinned)
+                !self.passes(ordinal, &view, screen, &pinned)
             })
         };
         let mut bytes = 0;
@@ -328,9 +327,7 @@ impl Scoped<'_> {
         });
         let documents: Result<Vec<Held>, Halt> = documents.collect();
         store.snapshot().check_readable(request.at)?;
-        if screened.is_some() {
-            self.keyword.snapshot().check_readable(text_at)?;
-        }
+        screened.as_ref().map_or(Ok(()), Screened::check_readable)?;
         check_seals()?;
         Ok(ReadReply { stamp: pinned.stamp, documents: documents? })
     }
@@ -343,10 +340,10 @@ impl Scoped<'_> {
         &self,
         ordinal: Ordinal,
         view: &View,
-        (screen, keyword): (&Screen, &Pinned<KeywordFormat>),
+        screen: &Screened<'_>,
         pinned: &Pinned<F>,
     ) -> bool {
-        let hides = |born| screen.hides(&keyword.snapshot.segments, ordinal, born);
+        let hides = |born| screen.hides(ordinal, born);
         let lock = || self.documents.table.lock(ordinal);
         let newest = lock().unsealed(view).keyword.map(Version::born);
         if hides(newest) {

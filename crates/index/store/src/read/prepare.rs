@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tidemark_core::View;
+use tidemark_core::{Level, View};
 use tidemark_requests::{Prepare, Prepared, ReadError};
+use tidemark_segment::Stopped;
 
 use crate::{Scoped, Store, segment::Segment, view::check};
 
@@ -19,7 +20,12 @@ impl Scoped<'_> {
             let statistics = request.query.as_ref().map(|query| {
                 let texts: Vec<_> = segments.iter().map(|segment| &segment.format.text).collect();
                 let visible = |place: usize| segments[place].visible_set(commit);
-                self.tally.statistics(query, commit, &texts, visible, &mut || check(stop))
+                let mut statistics =
+                    self.tally.statistics(query, commit, &texts, visible, &mut || check(stop))?;
+                if Level::in_force() >= Level::L8 {
+                    reader.discount(&mut statistics, query, stop)?;
+                }
+                Ok::<_, Stopped>(statistics)
             });
             let is_long = |oldest: &Arc<Segment<_>>| {
                 oldest.bytes > LONG_TOKEN_ROW_BYTES * u64::from(oldest.rows()) + FILE_BYTES
@@ -33,7 +39,11 @@ impl Scoped<'_> {
                 codebooks: assignment.fingerprint(&assignments.codebooks),
                 are_tokens_dear: self.guard.is_memory_short()
                     || reader.token.snapshot.segments.first().is_some_and(is_long),
-                gaps: request.gaps.map(|wanted| reader.oldest_gaps(wanted)).transpose()?.unwrap_or_default(),
+                gaps: request
+                    .gaps
+                    .map(|wanted| reader.try_oldest_gaps(wanted, stop))
+                    .transpose()?
+                    .unwrap_or_default(),
             })
         })
     }

@@ -333,7 +333,7 @@ impl<F> Segment<F> {
         born.0.wrapping_sub(self.span().first.0) as u32
     }
 
-    fn find(&self, ordinal: Ordinal, born: Commit) -> Option<u32> {
+    pub fn find(&self, ordinal: Ordinal, born: Commit) -> Option<u32> {
         let mut candidates = self.locator.candidates(ordinal, self.offset(born));
         candidates.find(|&row| self.ordinal(row) == ordinal && self.born(row) == born)
     }

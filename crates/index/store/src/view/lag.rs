@@ -66,10 +66,6 @@ impl Reader<'_> {
         Wanted { table: &self.documents.table, view: self.view, times, lacking, lack, stop }
     }
 
-    pub fn oldest_gaps(&self, wanted: GapsWanted) -> Result<OldestGaps, Halt> {
-        self.try_oldest_gaps(wanted, &|| false)
-    }
-
     pub fn try_oldest_gaps(&self, wanted: GapsWanted, stop: &dyn Fn() -> bool) -> Result<OldestGaps, Halt> {
         let count = usize::from(wanted.tolerated) + 1;
         let find = |index| {

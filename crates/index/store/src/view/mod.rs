@@ -12,6 +12,7 @@ mod needs;
 mod scarce;
 mod selection;
 mod since;
+mod uncounted;
 mod vouching;
 mod walls;
 
@@ -26,8 +27,9 @@ use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
 use tidemark_requests::ReadError;
 use tidemark_segment::Stopped;
 use tidemark_vector::{DenseSegment, TokenSegment};
+pub use uncounted::WithheldRows;
 pub use vouching::{are_in_step, texts_of};
-pub use walls::{Screen, Screens};
+pub use walls::{Screened, Screens};
 
 use crate::{
     Scoped, Store,
@@ -106,7 +108,7 @@ pub struct Reader<'a> {
     pub dense: Pinned<DenseSegment>,
     pub token: Pinned<TokenSegment>,
     /// What the caller's wall hides, if there is one.
-    screen: Option<Arc<Screen>>,
+    screen: Option<Screened<'a>>,
 }
 
 impl Reader<'_> {
@@ -160,14 +162,13 @@ impl Scoped<'_> {
             with_index!(self, index, |store| store.check_seals(view.seals[index]))?;
         }
         let answer = self.answer(|| {
-            if let Some(wall) = self.scope.wall() {
-                reader.screen = Some(self.screen(wall, &reader.keyword.snapshot.segments)?);
-            }
+            reader.screen = self.screened(&reader.keyword)?;
             Ok(answer(&reader))
         })?;
         for index in Index::ALL {
             with_index!(self, index, |store| store.snapshot().check_readable(view.at[index]))?;
         }
+        reader.screen.as_ref().map_or(Ok(()), Screened::check_readable)?;
         Ok(answer?)
     }
 }

@@ -4,6 +4,9 @@
 //! To such a caller, a document is unknown unless the view has an unsealed keyword row of it that is not hidden.
 //! That row may then [vouch](super::vouching) for the document's vectors.
 //!
+//! A filing that has moved behind the wall is hidden at earlier commits too. So a call also names the keyword commit that a
+//! fresh search would pin, and the document's row there must pass as well. Every replica has the same row at that commit.
+//!
 //! The stages meet documents by their ordinals, and finding a row takes two cache misses. So the ordinals of hidden rows
 //! are kept too, as **suspects**, and only those are looked up. Most walls hide little, and then cost a search one bit for
 //! each document that scores well.
@@ -19,21 +22,21 @@ use std::{
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Condition, Filter};
+use tidemark_core::{Commit, Condition, Filter, Index};
 use tidemark_fields::Sought;
-use tidemark_requests::{Gather, ReadError, Wall};
+use tidemark_requests::{Gather, ReadError, Scope, Wall};
 use tidemark_segment::{RowFilter, Stopped, verify_reads};
 
-use super::Reader;
+use super::{Pinned, Reader, uncounted::Uncounted};
 use crate::{
-    Store,
+    Scoped, Store,
     formats::KeywordFormat,
     segment::{self, Location, Segment},
     table::Ordinal,
 };
 
-/// A wall takes one to three bits a row, so this keeps over a hundred for a shard of three million filings.
-const KEPT_BYTES: usize = 128 << 20;
+/// A wall takes up to about a byte and a half a row, so this keeps some sixty for a shard of three million filings.
+const KEPT_BYTES: usize = 256 << 20;
 const SAMPLED_ROWS: usize = 64;
 const MOSTLY: f32 = 0.7;
 
@@ -52,7 +55,7 @@ struct Kept {
 }
 
 /// A wall, put to one list of keyword segments. It keeps none of them alive.
-pub struct Screen {
+struct Screen {
     filter: Arc<Filter>,
     segments: Weak<Segments>,
     hidden: Vec<Arc<Hidden>>,
@@ -61,10 +64,22 @@ pub struct Screen {
     bytes: usize,
 }
 
+/// A wall, as it binds one read.
+pub struct Screened<'a> {
+    store: &'a Store,
+    screen: Arc<Screen>,
+    segments: Arc<Segments>,
+    /// The keyword commit that is read.
+    at: Commit,
+    /// The one at which a document must pass too. It is no earlier.
+    now: Commit,
+}
+
 /// One segment's hidden rows, dead ones too.
-struct Hidden {
+pub(super) struct Hidden {
     segment: Weak<Segment<KeywordFormat>>,
-    rows: FixedBitSet,
+    pub rows: FixedBitSet,
+    pub uncounted: Uncounted,
     count: usize,
     /// Evenly spaced among them.
     sample: Box<[u32]>,
@@ -120,9 +135,27 @@ impl Screens {
     }
 }
 
+impl Scoped<'_> {
+    /// Nothing, if the caller has no wall. The read must end with [`Screened::check_readable`].
+    pub(crate) fn screened(
+        &self,
+        keyword: &Pinned<KeywordFormat>,
+    ) -> Result<Option<Screened<'_>>, ReadError> {
+        let at = keyword.stamp.commit;
+        let (wall, now) = match self.scope {
+            Scope::Whole => return Ok(None),
+            Scope::Behind(wall) => (wall, at),
+            Scope::BehindAlsoAt(wall, now) => (wall, at.max(*now)),
+        };
+        keyword.snapshot.check_readable(now)?;
+        let segments = keyword.snapshot.segments.clone();
+        Ok(Some(Screened { store: self, screen: self.screen(wall, &segments)?, segments, at, now }))
+    }
+}
+
 impl Store {
     /// No lock is held while a screen is made, so reads that come together may each make it.
-    pub(crate) fn screen(&self, wall: &Wall, segments: &Arc<Segments>) -> Result<Arc<Screen>, ReadError> {
+    fn screen(&self, wall: &Wall, segments: &Arc<Segments>) -> Result<Arc<Screen>, ReadError> {
         let last = self.screens.last(wall);
         let filter = match last {
             Some(last) if std::ptr::addr_eq(last.segments.as_ptr(), Arc::as_ptr(segments)) => {
@@ -158,10 +191,7 @@ impl Store {
             suspects
         });
         let bytes = 8 * wall.as_bytes().len()
-            + hidden
-                .iter()
-                .map(|it| size_of::<Hidden>() + size_of_val(&*it.sample) + it.rows.len() / 8)
-                .sum::<usize>()
+            + hidden.iter().map(|it| it.bytes()).sum::<usize>()
             + suspects.as_ref().map_or(0, |it| size_of_val(&*it.0))
             + size_of::<Screen>();
         let screen =
@@ -180,31 +210,78 @@ impl Hidden {
         let count = rows.count_ones(..);
         let rows = if count == 0 { FixedBitSet::new() } else { rows };
         let sample = rows.ones().step_by(count.div_ceil(SAMPLED_ROWS).max(1)).map(|row| row as u32).collect();
-        Ok(Self { segment: Arc::downgrade(segment), rows, count, sample })
+        Ok(Self { segment: Arc::downgrade(segment), rows, uncounted: Uncounted::default(), count, sample })
+    }
+
+    fn bytes(&self) -> usize {
+        let of_rows = self.rows.len() / 8 + Uncounted::most_bytes(self.rows.len() as u32);
+        size_of::<Self>() + size_of_val(&*self.sample) + of_rows
     }
 }
 
-impl Screen {
-    pub fn hides_row(&self, Location { segment, row }: Location) -> bool {
-        self.hidden[segment].rows.contains(row as usize)
+impl Screened<'_> {
+    /// The table may have forgotten where documents were, if a commit has expired during the read.
+    pub fn check_readable(&self) -> Result<(), ReadError> {
+        let snapshot = self.store.keyword.snapshot();
+        snapshot.check_readable(self.at).and_then(|()| snapshot.check_readable(self.now))
+    }
+
+    /// Nothing, if all of a segment's rows pass.
+    pub(super) fn of_segment(&self, segment: usize) -> Option<&Hidden> {
+        Some(&*self.screen.hidden[segment]).filter(|it| it.count > 0)
+    }
+
+    fn fails(&self, Location { segment, row }: Location) -> bool {
+        self.screen.hidden[segment].rows.contains(row as usize)
+    }
+
+    #[inline]
+    fn is_suspect(&self, ordinal: Ordinal) -> bool {
+        self.screen.suspects.as_ref().is_none_or(|suspects| suspects.contains(ordinal))
+    }
+
+    fn version_fails(&self, ordinal: Ordinal, born: Commit) -> bool {
+        segment::locate(&self.segments, ordinal, born).is_none_or(|location| self.fails(location))
+    }
+
+    /// Whether the document has got a row that fails since the commit that is read, and still has it.
+    fn has_moved(&self, ordinal: Ordinal) -> bool {
+        let latest = || self.store.documents.table.born_at(ordinal, Index::Keyword, self.now);
+        self.at < self.now
+            && self.is_suspect(ordinal)
+            && latest().is_some_and(|born| born > self.at && self.version_fails(ordinal, born))
+    }
+
+    #[inline]
+    fn hides_row(&self, location @ Location { segment, row }: Location) -> bool {
+        self.fails(location) || self.at < self.now && self.has_moved(self.segments[segment].ordinal(row))
     }
 
     /// `born` is the birth of the document's unsealed keyword row in the view, if it has one.
     #[inline]
-    pub fn hides(&self, segments: &Segments, ordinal: Ordinal, born: Option<Commit>) -> bool {
+    pub fn hides(&self, ordinal: Ordinal, born: Option<Commit>) -> bool {
         let Some(born) = born else { return true };
-        self.suspects.as_ref().is_none_or(|suspects| suspects.contains(ordinal))
-            && segment::locate(segments, ordinal, born).is_none_or(|location| self.hides_row(location))
+        self.is_suspect(ordinal) && (self.version_fails(ordinal, born) || self.has_moved(ordinal))
+    }
+
+    fn remove_hidden(&self, place: usize, rows: &mut FixedBitSet) {
+        rows.difference_with(&self.screen.hidden[place].rows);
+        if self.at < self.now {
+            let segment = &self.segments[place];
+            for row in segment.deaths_between(self.at, self.now) {
+                if rows.contains(row as usize) && self.has_moved(segment.ordinal(row)) {
+                    rows.remove(row as usize);
+                }
+            }
+        }
     }
 }
 
 impl Reader<'_> {
-    /// As [`Screen::hides`].
+    /// As [`Screened::hides`].
     #[inline]
     pub fn is_walled(&self, ordinal: Ordinal, born: Option<Commit>) -> bool {
-        self.screen
-            .as_ref()
-            .is_some_and(|screen| screen.hides(&self.keyword.snapshot.segments, ordinal, born))
+        self.screen.as_ref().is_some_and(|screen| screen.hides(ordinal, born))
     }
 
     /// The same for a document that has yet to be looked up.
@@ -221,7 +298,7 @@ impl Reader<'_> {
     /// Takes the hidden ones out of some rows of a keyword segment.
     pub fn remove_walled(&self, segment: usize, rows: &mut FixedBitSet) {
         if let Some(screen) = &self.screen {
-            rows.difference_with(&screen.hidden[segment].rows);
+            screen.remove_hidden(segment, rows);
         }
     }
 
@@ -231,7 +308,7 @@ impl Reader<'_> {
         request: &'r Gather,
         stop: &dyn Fn() -> bool,
     ) -> Result<Cow<'r, Gather>, Stopped> {
-        let Some(screen) = &self.screen else { return Ok(Cow::Borrowed(request)) };
+        let Some(Screened { screen, .. }) = &self.screen else { return Ok(Cow::Borrowed(request)) };
         let both = || Filter(request.filter.0.iter().chain(&screen.filter.0).cloned().collect());
         let filter = if self.is_mostly_walled(screen, &request.filter, stop)? {
             // The stages take a filter's conditions to be independent, and would seek far more rows than there are. This is counted.

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Cause, Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, Revision,
-    Settled, Timestamp, View,
+    Cause, Commit, CommitStamp, Commits, DocKey, Doubt, Filter, Index, Level, PerIndex, PutStamp, PutVersion,
+    Revision, Settled, Timestamp, View,
 };
 use tidemark_requests::{
-    Content, Fetch, GetStandings, Inventory, List, ListDoubts, Missing, MissingDocument, Removal, StageList,
+    Content, Fetch, GetStandings, Inventory, List, ListDoubts, Missing, MissingDocument, Prepare, Removal,
+    Scope, StageList, Wall,
 };
 use tidemark_store::Store;
 use tidemark_text::Statistics;
@@ -213,9 +214,10 @@ impl Model {
         all
     }
 
-    fn statistics(&self, view: View, search: &Search) -> Statistics {
-        let texts =
-            || self.at(view, Index::Keyword).held.values().map(|held| held.filing.text.split_whitespace());
+    /// Of the texts that the commit holds and that are `counted`.
+    fn statistics(&self, view: View, search: &Search, counted: impl Fn(u32, &Held) -> bool) -> Statistics {
+        let held = || self.at(view, Index::Keyword).held.iter().filter(|it| counted(*it.0, it.1));
+        let texts = || held().map(|(_, held)| held.filing.text.split_whitespace());
         let frequency =
             |word: &str| texts().filter(|text| text.clone().any(|other| other == word)).count() as u64;
         Statistics {
@@ -231,11 +233,30 @@ impl Model {
         }
     }
 
+    /// From level 8 on, withheld and walled texts don't count.
+    fn check_statistics(&self, store: &Store, view: View, search: &Search) {
+        let state = self.at(view, Index::Keyword);
+        let is_withheld = |document, held: &Held| {
+            let covers = |it: &&Doubt| it.key == key(document) && held.revision <= it.through.0;
+            state.doubts.iter().filter(covers).any(|it| !state.has_settled(it))
+        };
+        let request = Prepare { at: view.at, query: Some(search.query()), gaps: None };
+        for court in [None, Some(0), Some(1)] {
+            let wall = court.map(|court| Wall::new(&Filter(vec![of_court(court).negated()])));
+            let scope = wall.map_or(Scope::Whole, Scope::Behind);
+            let found = Level::L8.apply(|| store.within(&scope).prepare(&request, &|| false)).unwrap();
+            let counted =
+                |document, held: &Held| !is_withheld(document, held) && Some(held.filing.court) != court;
+            assert_eq!(found.statistics.unwrap(), self.statistics(view, search, counted), "{court:?}");
+        }
+    }
+
     /// Checks a search that is deep and exact enough to return every document that it may.
     pub fn check_search(&self, store: &Store, view: View, search: &Search) {
         let search =
             &Search { exact: true, candidates: self.documents, depth: self.documents + 1, ..search.clone() };
-        let (query, statistics) = (search.query(), self.statistics(view, search));
+        let (query, statistics) = (search.query(), self.statistics(view, search, |_, _| true));
+        self.check_statistics(store, view, search);
         assert_eq!(search.statistics(store, view).unwrap(), statistics);
         let gathered = search.run(store, view);
 

@@ -38,18 +38,31 @@ async fn only_a_signed_cursor_is_ranked_under_earlier_seals() {
 }
 
 #[tokio::test]
-async fn an_unsigned_cursor_goes_on_only_with_a_list_that_no_seal_can_shift() {
+async fn a_sorted_cursor_hides_its_value_and_cannot_be_altered() {
     let cluster = Cluster::start().await;
-    let session = cluster.load(&ranked(0..3)).await;
-    for options in [json!({}), json!({"collapse": "docket"}), json!({"ranking": "legal"})] {
-        let search = with(json!({"sort": {"filed": "asc"}, "limit": 1, "session": session}), options.clone());
-        let cursor = &cluster.search(search.clone()).await["cursor"];
-        let second = cluster.search(with(search.clone(), json!({"cursor": cursor}))).await;
-        let unsigned = cluster.try_search(with(search, json!({"cursor": parts(cursor).0}))).await;
-        if options == json!({}) {
-            assert_eq!(ids(&unsigned.unwrap()), ids(&second));
-        } else {
-            unsigned.unwrap_err().assert(410, "view_expired", "did not sign");
+    let parties = ["abernathy", "montgomery-fitzwilliam", "zorbex"];
+    let filings = parties.into_iter().zip(ranked(0..3));
+    let filings = filings.map(|(party, it)| Filing { fields: json!({"party": party}), ..it });
+    let session = cluster.load(&Vec::from_iter(filings)).await;
+    for options in [json!({}), json!({"collapse": "party"}), json!({"ranking": "legal"})] {
+        let mut search = with(json!({"sort": {"party": "asc"}, "limit": 1, "session": session}), options);
+        let mut lengths = Vec::new();
+        for (rank, party) in parties.into_iter().enumerate() {
+            let page = cluster.gateways[rank % 2].search(search.clone()).await;
+            assert_eq!(ids(&page), names([rank]));
+            if page["cursor"].is_null() {
+                continue;
+            }
+            let (body, rest) = parts(&page["cursor"]);
+            let mut bytes = [&body, &rest[1..]].map(|part| URL_SAFE_NO_PAD.decode(part).unwrap()).concat();
+            assert!(!String::from_utf8_lossy(&bytes).contains(party));
+            lengths.push(bytes.len());
+            bytes[0] ^= 1;
+            let altered = json!({"cursor": format!(".{}", URL_SAFE_NO_PAD.encode(bytes))});
+            let refusal = cluster.try_search(with(search.clone(), altered)).await.unwrap_err();
+            refusal.assert(400, "invalid_request", "damaged");
+            search["cursor"] = page["cursor"].clone();
         }
+        assert_eq!(lengths, [lengths[0]; 2]);
     }
 }

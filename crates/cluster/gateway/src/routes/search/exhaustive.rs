@@ -179,7 +179,7 @@ impl Attempt<'_> {
 
         places.sort_unstable();
         let cursor = (places.len() > plan.limit)
-            .then(|| plan.cursors.write(&(Place { view: listed_in, offset: 0 }, &places[plan.limit - 1])));
+            .then(|| plan.cursors.write(&(Place::new(listed_in, 0), &places[plan.limit - 1])));
         let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(|(_, key)| Ranked::of(key)));
         let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
         let mut warnings = self.warnings(view, &applied.filter, &hits).await;

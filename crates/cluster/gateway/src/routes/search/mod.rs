@@ -24,7 +24,7 @@ use attempt::Attempt;
 pub(super) use attempt::{part, star_page};
 pub(super) use citations::cases_at;
 pub(super) use roles::roles_at;
-use signature::{Signer, check_unsigned};
+use signature::{Signer, check_unsigned, is_sorted};
 pub(super) use since::is_own_commit;
 
 use super::{reading::Reading, shown::Citable};
@@ -137,7 +137,10 @@ impl Gateway {
             plan.wanted.at.keyword.is_some(),
         ));
         if let Some(cursor) = &mut response.cursor {
-            signer.sign(cursor);
+            match Level::in_force() >= Level::L8 && (is_sorted(plan) || reader.caller.is_walled()) {
+                true => signer.encrypt(cursor),
+                false => signer.sign(cursor),
+            }
         }
         Ok(SearchResponse { understood, forms: wants_forms.then(|| plan.forms()), ..response })
     }

@@ -1,5 +1,6 @@
 //! Keys and tokens with filters, and the record of reads.
 
+mod cursors;
 mod reads;
 mod receipts;
 mod tokens;

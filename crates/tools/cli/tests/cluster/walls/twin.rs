@@ -1,8 +1,7 @@
-//! Behind a wall, a cluster answers as a twin does that never had the walled filings.
+//! Behind a wall, a cluster answers as a twin does that never had the walled filings. So does one that withholds filings.
 //!
 //! Both get the same random history, in which filings lag, are sealed, and cross the wall either way. Then the same random
-//! requests go to both. Only staleness may differ. BM25's statistics are the cluster's, so in each walled text's place the twin has
-//! a sealed *decoy* with its words, but not its id, fields or vectors. Scores, orders and the weights of names must then agree too.
+//! requests go to both. Only staleness may differ, and not one bit of a score.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -84,6 +83,11 @@ impl Side {
             session = self.cluster.try_write(index, body).await.unwrap()["session"].take();
         }
         self.sessions.push(session);
+    }
+
+    async fn hold(&self) -> Value {
+        let hold = json!({"ttl_seconds": 600, "session": self.sessions.last()});
+        self.cluster.post("/v1/holds", hold).await.unwrap()["at"].take()
     }
 
     /// All pages of the answer, as far as twins must agree on them.
@@ -268,8 +272,8 @@ impl Sent {
     }
 }
 
-/// A round's writes to each index, for the real cluster and for its twin. The last round has no deletes, so that a hold from
-/// before it shows just what the twin did then.
+/// A round's writes to each index, for the real cluster and for its twin. In the last round no edit lags, since the twin's
+/// deletes for that would reach back to a hold.
 fn writes(round: u64, sent: &mut Sent, share: f64, random: &mut StdRng) -> [[Vec<Value>; 3]; 2] {
     let [mut real, mut twin] = <[[Vec<Value>; 3]; 2]>::default();
     for number in 0..FILINGS {
@@ -277,11 +281,10 @@ fn writes(round: u64, sent: &mut Sent, share: f64, random: &mut StdRng) -> [[Vec
             continue;
         }
         let (revision, is_walled) = (round + 1, random.random_bool(share));
-        let (own, decoy) = (name(number), format!("decoy-{number}"));
+        let own = name(number);
         let delete = |id: &str, revision| json!({"op": "delete", "id": id, "revision": revision});
-        if round < ROUNDS - 1 && random.random_bool(0.1) {
+        if random.random_bool(0.1) {
             [&mut real, &mut twin].iter_mut().for_each(|side| side[number % 3].push(delete(&own, revision)));
-            twin[number % 3].push(delete(&decoy, revision));
             continue;
         }
         let (sent, filing) = (sent.0.entry(number).or_default(), filing(number, revision, is_walled, random));
@@ -290,7 +293,7 @@ fn writes(round: u64, sent: &mut Sent, share: f64, random: &mut StdRng) -> [[Vec
             // Some filings never reach an index. A vector with no text is unknown behind any wall.
             let is_lost = number % 11 == place && (place > 0 || is_walled && is_new);
             // An edit may be on its way, also across the wall.
-            let lags = place > 0 && !is_new && random.random_bool(0.3);
+            let lags = place > 0 && !is_new && round < ROUNDS - 1 && random.random_bool(0.3);
             let was_walled = sent[place].map(|it| it.1);
             if (is_walled || lags) && was_walled == Some(false) {
                 twin[place].push(delete(&own, round));
@@ -302,10 +305,6 @@ fn writes(round: u64, sent: &mut Sent, share: f64, random: &mut StdRng) -> [[Vec
             sent[place] = Some((revision, is_walled));
             if !is_walled {
                 twin[place].push(filing.put(index));
-                twin[0].extend((place == 0 && was_walled == Some(true)).then(|| delete(&decoy, round)));
-            } else if place == 0 {
-                twin[0].push(Filing { id: decoy.clone(), fields: json!({}), ..filing.clone() }.put(index));
-                twin[1].push(delete(&decoy, revision));
             }
         }
     }
@@ -354,22 +353,34 @@ async fn compare(seed: u64, partitions: u16, share: f64) {
             ] {
                 *counts.entry(sign).or_default() += usize::from(text.contains(sign));
             }
-            answers.push((request, expected));
+            answers.push(request);
         }
         if round == ROUNDS - 2 {
-            let hold = json!({"ttl_seconds": 600, "session": real.sessions.last()});
-            held = Some((real.cluster.post("/v1/holds", hold).await.unwrap()["at"].take(), answers));
+            held = Some((real.hold().await, twin.hold().await, answers));
         }
     }
     assert!(counts.values().all(|&count| count >= 3), "seed {seed}: {counts:?}");
 
-    let (at, answers) = held.unwrap();
-    let takes_at = |((path, _), _): &(Request, Value)| ["/v1/search", "/v1/check"].contains(&path.as_str());
-    for (caller, (request, expected)) in answers.into_iter().filter(takes_at).enumerate() {
-        let found = settled(real.ask(caller, &request, Some(&at)).await);
+    // The last round has moved filings by new revisions. These move by patches, and the twin seals them all.
+    let shown = twin.ask(0, &("/v1/search".into(), json!({"filter": {}, "limit": 200})), None).await;
+    let moved = shown[0]["hits"].as_array().unwrap().iter().step_by(7);
+    let moved = moved.map(|hit| json!({"id": hit["id"], "revision": hit["revisions"]["keyword"]}));
+    let ops = |op: Value| Vec::from_iter(moved.clone().map(|it| with(it, op.clone())));
+    let patches = ops(json!({"op": "patch", "set": {"matter": "M-7", "open": false}}));
+    let last = real.cluster.correct("keyword", patches).await["commit"].as_u64();
+    twin.cluster.write("keyword", ops(json!({"op": "delete"}))).await;
+    let pinned = async || commits(&real.callers[0].search(json!({})).await)["keyword"].as_u64();
+    eventually("the moves are searchable", async || (pinned().await >= last).then_some(())).await;
+
+    let (at, twins_at, requests) = held.unwrap();
+    let takes_at = |(path, _): &Request| ["/v1/search", "/v1/check"].contains(&path.as_str());
+    for (caller, request) in requests.into_iter().filter(takes_at).enumerate() {
+        let (found, expected) =
+            tokio::join!(real.ask(caller, &request, Some(&at)), twin.ask(0, &request, Some(&twins_at)));
+        let (found, expected) = (settled(found), settled(expected));
         assert!(
             found == expected,
-            "seed {seed}, at a hold: {request:?}\n{found}\nbut the twin had\n{expected}"
+            "seed {seed}, at a hold: {request:?}\n{found}\nbut the twin has\n{expected}"
         );
     }
 }
@@ -389,5 +400,41 @@ async fn a_wall_that_hides_a_few_filings_leaves_no_sign_of_them() {
 async fn a_wall_that_hides_most_filings_leaves_no_sign_of_them() {
     for seed in seeds() {
         compare(seed, 2, 0.6).await;
+    }
+}
+
+#[tokio::test]
+async fn a_rule_leaves_no_sign_of_the_filings_that_it_withholds() {
+    for seed in seeds() {
+        let (mut real, mut twin) = tokio::join!(Side::start(1, &[""]), Side::start(1, &[""]));
+        let random = &mut StdRng::seed_from_u64(seed);
+        for round in 0..ROUNDS {
+            let written = Vec::from_iter((0..FILINGS).filter(|_| random.random_bool(0.6)));
+            let is_ruled = |number: &usize| number.is_multiple_of(5);
+            let filings =
+                Vec::from_iter(written.iter().map(|it| (it, filing(*it, round + 1, is_ruled(it), random))));
+            let [all, public] = [true, false].map(|has_ruled| {
+                let own = filings.iter().filter(|it| has_ruled || !is_ruled(it.0));
+                INDEXES.map(|index| Vec::from_iter(own.clone().map(|it| it.1.put(index))))
+            });
+            tokio::join!(real.write(&all), twin.write(&public));
+            // Its sweep finds the first round's filings, and later ones are caught as they come.
+            if round == 0 {
+                Desk::new().run(&real.cluster, "seal --where matter=M-7 --forever --yes").await.unwrap();
+                let next = INDEXES.map(|index| vec![Filing::ranked(FILINGS + 9).put(index)]);
+                real.sessions.clear();
+                twin.sessions.clear();
+                tokio::join!(real.write(&next), twin.write(&next));
+            }
+            for _ in 0..REQUESTS {
+                let request = any_request(round, random);
+                let (found, expected) =
+                    tokio::join!(real.ask(0, &request, None), twin.ask(0, &request, None));
+                assert!(
+                    found == expected,
+                    "seed {seed}, round {round}: {request:?}\n{found}\nbut the twin has\n{expected}"
+                );
+            }
+        }
     }
 }
