@@ -15,6 +15,8 @@ from collections import deque
 from itertools import takewhile
 from typing import NamedTuple
 
+from ._session import LEAST_JUMP
+
 # Commits are no closer than this.
 COMMIT_GAP_SECONDS = 0.02
 # So more empty writes would gain nothing.
@@ -72,6 +74,9 @@ class Stamps:
         if start.is_late or first.sent - start.time > LATE_SENDING_SECONDS or delay > LATE_ANSWER_SECONDS:
             # A known commit that is higher is of another cluster.
             known = start.known if start.known <= first.commit else 0
+            # The numbers may have jumped meanwhile.
+            if known and first.commit - known >= LEAST_JUMP:
+                return known
             return max(first.commit - math.ceil(delay / COMMIT_GAP_SECONDS), known, 1)
         return first.commit
 

@@ -58,11 +58,14 @@ pub enum LogError {
     NotSaved(Refusal),
     #[error("the log may or may not have saved it: {0}")]
     Unknown(Refusal),
+    /// The leader keeps no record of turning an order away. So if a copy is still on its way, it may land.
+    #[error("other puts of the same revisions may have landed")]
+    TurnedAway { found: Vec<tidemark_wire::log::Findings>, in_doubt: bool },
 }
 
 impl LogError {
     pub fn maybe_saved(&self) -> bool {
-        matches!(self, Self::Unknown(_))
+        matches!(self, Self::Unknown(_) | Self::TurnedAway { in_doubt: true, .. })
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_api::{Session, WriteRequest, WriteResponse};
-use tidemark_core::{Index, PerIndex, Timestamp};
+use tidemark_core::{Commit, Index, PerIndex, Timestamp};
 use tokio::time::Instant;
 
 use crate::{Client, Error};
@@ -32,6 +32,11 @@ impl CommitTimes {
 
     pub fn session_within(&self, index: Index, age: Duration) -> Option<Session> {
         self.0.lock()[index].filter(|(.., heard)| heard.elapsed() < age).map(|(_, session, _)| session)
+    }
+
+    /// The newest commit that a write has been answered with, or 0.
+    pub fn known(&self, index: Index) -> Commit {
+        self.0.lock()[index].map_or(Commit::ZERO, |(_, session, _)| session.0[index])
     }
 
     fn now_at_least(&self, index: Index) -> Option<Timestamp> {
@@ -59,7 +64,7 @@ impl Client {
                 return Ok(lead_ms);
             }
             has_asked = true;
-            self.persist(index, &WriteRequest::default(), None, patience).await?;
+            self.persist(index, &WriteRequest::default(), None, self.start(index), patience).await?;
         }
     }
 }

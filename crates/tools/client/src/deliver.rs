@@ -7,7 +7,7 @@ use tidemark_api::{Landing, OpKind, Wait, WriteRequest, WriteResponse};
 use tidemark_core::{Commit, Index, Timestamp};
 use tokio::time::Instant;
 
-use crate::{Client, Error, Request, stamps::lacks_stamp};
+use crate::{Client, Error, Request, Start, stamps::lacks_stamp};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// Short, so that writes resume soon after an election.
@@ -79,8 +79,10 @@ impl Client {
     /// Offers a batch to each gateway once. [`Client::deliver`] keeps trying. Both take a stamp for puts that have none.
     pub async fn write(&self, index: Index, write: &WriteRequest) -> Result<WriteResponse, Error> {
         let mut batch = WithTerms::new(write, None);
-        self.stamp_once(index, &mut batch).await?;
-        self.call(&Request::write(index, &batch)).await
+        self.stamp_once(index, &mut batch, &mut self.start(index)).await?;
+        self.call(&Request::write(index, &batch))
+            .await
+            .inspect(|saved| self.commit_times().note(index, saved))
     }
 
     /// Sends a batch until it is saved, it is rejected, or `patience` runs out.
@@ -96,11 +98,12 @@ impl Client {
         write: &WriteRequest,
         patience: Duration,
     ) -> Result<Delivered, Error> {
+        let start = self.start(index);
         let clock_lead_ms = match (write.complete_through, write.clock_lead_ms) {
             (Some(_), None) => Some(self.clock_lead_ms(index, wall_clock, patience).await?),
             _ => None,
         };
-        self.persist(index, write, clock_lead_ms, patience).await
+        self.persist(index, write, clock_lead_ms, start, patience).await
     }
 
     pub(crate) async fn persist(
@@ -108,6 +111,7 @@ impl Client {
         index: Index,
         write: &WriteRequest,
         clock_lead_ms: Option<u64>,
+        mut start: Start,
         patience: Duration,
     ) -> Result<Delivered, Error> {
         let mut pauses = Pauses::until(Instant::now() + patience);
@@ -115,27 +119,32 @@ impl Client {
         let (mut throttled, mut failed) = (0, 0);
         let mut batch = WithTerms::new(write, clock_lead_ms);
         loop {
-            let error = match self.send_once(index, &mut batch, &mut failed).await {
+            let error = match self.send_once(index, &mut batch, &mut start, &mut failed).await {
                 Ok(response) => {
                     self.commit_times().note(index, &response);
                     return Ok(Delivered { response, throttled, failed, deletes_ahead });
                 }
                 Err(error) if error.is_transient() => error,
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.after_unanswered(failed)),
             };
             throttled += u32::from(error.status() == Some(429));
             if matches!(error.status(), Some(429 | 503)) && write.has_puts() && deletes_ahead.is_none() {
                 deletes_ahead = self.send_deletes_alone(index, write, &mut failed).await;
             }
             if !pauses.wait(&error).await {
-                return Err(error);
+                return Err(error.after_unanswered(failed));
             }
         }
     }
 
-    async fn stamp_once(&self, index: Index, batch: &mut WithTerms<'_>) -> Result<(), Error> {
+    async fn stamp_once(
+        &self,
+        index: Index,
+        batch: &mut WithTerms<'_>,
+        start: &mut Start,
+    ) -> Result<(), Error> {
         if batch.stamp.is_none() && lacks_stamp(batch.write) {
-            batch.stamp = Some(self.take_stamp(index).await?);
+            batch.stamp = Some(self.stamp_from(index, start).await?);
         }
         Ok(())
     }
@@ -144,9 +153,10 @@ impl Client {
         &self,
         index: Index,
         batch: &mut WithTerms<'_>,
+        start: &mut Start,
         failed: &mut u32,
     ) -> Result<WriteResponse, Error> {
-        self.stamp_once(index, batch).await?;
+        self.stamp_once(index, batch, start).await?;
         if batch.write.complete_through.is_some() && batch.write.landing() == Landing::default() {
             batch.landing = self.watermark_landing(index).await?;
         }

@@ -24,14 +24,26 @@ pub enum Error {
         "the call may have taken effect, or may yet until {index} commit {last}: {cause}. Send it again after that"
     )]
     MayActLater { index: Index, last: Commit, cause: String },
+    /// It has the status and the code of the later attempt's error, but its outcome is unknown.
+    #[error(
+        "an attempt got no answer, and may have been saved. A later one failed: {}",
+        .0.to_string().replace("; nothing in the batch was saved", "")
+    )]
+    InDoubt(Box<Error>),
     #[error("{0}")]
     Options(String),
 }
 
 impl Error {
+    /// After an unanswered attempt, no refusal means that nothing was saved.
+    pub(crate) fn after_unanswered(self, attempts: u32) -> Self {
+        if attempts > 0 && !self.outcome_unknown() { Self::InDoubt(self.into()) } else { self }
+    }
+
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Refused { error, .. } => Some(error.code),
+            Self::InDoubt(later) => later.code(),
             _ => None,
         }
     }
@@ -40,6 +52,7 @@ impl Error {
     pub fn status(&self) -> Option<u16> {
         match self {
             Self::Refused { status, .. } | Self::Unexpected { status, .. } => Some(*status),
+            Self::InDoubt(later) => later.status(),
             _ => None,
         }
     }
@@ -48,7 +61,7 @@ impl Error {
     pub fn outcome_unknown(&self) -> bool {
         match self {
             Self::Refused { status, .. } | Self::Unexpected { status, .. } => !(400..500).contains(status),
-            Self::NoAnswer { .. } | Self::MayActLater { .. } => true,
+            Self::NoAnswer { .. } | Self::MayActLater { .. } | Self::InDoubt(_) => true,
             Self::Unreachable { .. } | Self::Options(_) => false,
         }
     }
@@ -60,6 +73,7 @@ impl Error {
                 matches!(status, 408 | 429 | 500..)
             }
             Self::Unreachable { .. } | Self::NoAnswer { .. } => true,
+            Self::InDoubt(later) => later.is_transient(),
             // A repeat that succeeded at once would hide that the first copy may still act.
             Self::MayActLater { .. } | Self::Options(_) => false,
         }

@@ -23,6 +23,7 @@ pub use error::Error;
 pub use hyper::Method;
 pub use load::{Loaded, Loader};
 pub use options::ClientOptions;
+pub use stamps::Start;
 pub use tidemark_api as api;
 pub use transport::{Client, Request};
 

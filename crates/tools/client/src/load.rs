@@ -248,7 +248,7 @@ impl Loader {
         write: &mut WriteRequest,
         rest: &mut VecDeque<Op>,
     ) -> Result<WriteResponse, Error> {
-        let mut pauses = None;
+        let (mut pauses, mut unanswered) = (None, 0);
         loop {
             let is_slow = self.learned.lock().slow_bytes.is_some();
             let turn = if is_slow { Some(self.slow_turn.lock().await) } else { None };
@@ -267,6 +267,7 @@ impl Loader {
                 }
                 Err(error) => error,
             };
+            unanswered += u32::from(error.outcome_unknown());
             let can_split = write.ops.iter().any(|op| op.id != write.ops[0].id);
             write.ops.drain(..).rev().for_each(|op| rest.push_front(op));
             if error.status() == Some(413) && can_split {
@@ -277,11 +278,11 @@ impl Loader {
                 self.learned.lock().slow_bytes = Some(FIRST_SLOW_BYTES);
             }
             if !error.is_transient() || !pauses.wait(&error).await {
-                return Err(error);
+                return Err(error.after_unanswered(unanswered));
             }
             if error.outcome_unknown() {
                 // The index may be past the part's last commit. The stamp stays as it is.
-                self.next_commit(index).await?;
+                self.next_commit(index).await.map_err(|error| error.after_unanswered(unanswered))?;
             }
         }
     }

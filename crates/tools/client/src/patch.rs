@@ -16,14 +16,19 @@ impl Client {
 
     /// One stamp serves any number of batches, if they are of different filings. Take it before their content is read.
     pub async fn stamp_for_patches(&self, patience: Duration) -> Result<Commit, Error> {
-        Ok(self.deliver(Index::Keyword, &WriteRequest::default(), patience).await?.response.commit)
+        let (mut start, mut pauses) = (self.start(Index::Keyword), Pauses::until(Instant::now() + patience));
+        loop {
+            match self.stamp_from(Index::Keyword, &mut start).await {
+                Err(error) if error.is_transient() && pauses.wait(&error).await => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Sends a batch of patches until it is saved, it is rejected, or `patience` runs out. A patch that would replace a field which
     /// has been changed since `first_stamp` is left out, and listed in `lost`.
     ///
-    /// It takes a new stamp when another writer has come between, unless an attempt may have been saved: that writer may then have
-    /// set back what the attempt had changed. So [`ErrorCode::NeedsStamp`] leaves open whether the batch took effect.
+    /// It takes a new stamp when another writer has come between. The first still guards the fields.
     pub async fn patch_from(
         &self,
         first_stamp: Commit,
@@ -40,15 +45,19 @@ impl Client {
                 self.call_counting(&Request::write(Index::Keyword, &batch), &mut failed).await
             };
             let error = match attempt.await {
-                Err(error) if error.code() == Some(ErrorCode::NeedsStamp) && failed == 0 => {
+                Err(error) if error.code() == Some(ErrorCode::NeedsStamp) => {
                     (batch.stamp, batch.first_stamp) = (None, Some(first_stamp));
                     error
                 }
                 Err(error) if error.is_transient() => error,
-                outcome => return outcome,
+                Err(error) => return Err(error.after_unanswered(failed)),
+                Ok(saved) => {
+                    self.commit_times().note(Index::Keyword, &saved);
+                    return Ok(saved);
+                }
             };
             if !pauses.wait(&error).await {
-                return Err(error);
+                return Err(error.after_unanswered(failed));
             }
         }
     }

@@ -3,6 +3,9 @@
 //! A batch must beat every put that was acknowledged before it began, to this client or to any other. So its stamp is the
 //! commit of a write that is sent after it began. The client's last acknowledged commit won't do: another client may have
 //! saved a draft since then, and the correction would lose to that.
+//!
+//! If that write comes late, its commit may be above a correction's. The stamp is then set back by as many commits as the delay
+//! can have held. That may be too low, but a put that loses is reported.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,8 +19,39 @@ use tokio::{
 
 use crate::{Client, Error, Request};
 
-/// The least time between two empty writes for stamps. Commits are no closer than this, so more would gain nothing.
-const PACE: Duration = Duration::from_millis(20);
+/// Commits are no closer than this.
+const COMMIT_GAP: Duration = Duration::from_millis(20);
+/// The least time between two empty writes for stamps. More would gain nothing.
+const PACE: Duration = COMMIT_GAP;
+/// A healthy gateway answers in a fraction of this.
+const LATE_ANSWER: Duration = Duration::from_secs(4);
+/// Commit numbers jump by at least this when a log restarts.
+const LEAST_JUMP: u64 = 1 << 16;
+
+/// When a writer began.
+#[derive(Clone, Copy)]
+pub struct Start {
+    time: Instant,
+    /// A commit that the client knew by then. Any later correction has a higher stamp.
+    known: Commit,
+    has_failed: bool,
+}
+
+impl Start {
+    /// The stamp for the newest commit, which the writer has just heard of.
+    pub fn stamp(self, newest: Commit) -> Commit {
+        let delay = self.time.elapsed();
+        if !self.has_failed && delay <= LATE_ANSWER {
+            return newest;
+        }
+        // The numbers may have jumped meanwhile.
+        if self.known > Commit::ZERO && newest.0 >= self.known.0 + LEAST_JUMP {
+            return self.known;
+        }
+        let since = delay.div_duration_f64(COMMIT_GAP).ceil() as u64;
+        Commit(newest.0.saturating_sub(since).max(self.known.0).max(1)).min(newest)
+    }
+}
 
 /// Lets the batches that begin close together share one empty write to their index.
 #[derive(Default)]
@@ -32,6 +66,16 @@ pub(crate) fn lacks_stamp(write: &WriteRequest) -> bool {
 }
 
 impl Client {
+    pub fn start(&self, index: Index) -> Start {
+        Start { time: Instant::now(), known: self.commit_times().known(index), has_failed: false }
+    }
+
+    /// A stamp for a batch that began at `start`.
+    pub(crate) async fn stamp_from(&self, index: Index, start: &mut Start) -> Result<Commit, Error> {
+        let newest = self.take_stamp(index).await.inspect_err(|_| start.has_failed = true)?;
+        Ok(start.stamp(newest))
+    }
+
     /// A stamp for a batch that begins now.
     pub async fn take_stamp(&self, index: Index) -> Result<Commit, Error> {
         let stamps = self.stamps(index);

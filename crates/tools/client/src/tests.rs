@@ -107,6 +107,37 @@ async fn a_later_refusal_does_not_hide_that_a_write_may_be_saved() {
 }
 
 #[tokio::test]
+async fn nor_does_the_refusal_of_a_retry() {
+    let patience = Duration::from_secs(60);
+    for way in ["deliver", "patch", "load"] {
+        let mut answers = vec![None, Some(ErrorCode::Unavailable), Some(ErrorCode::RevisionDiffers)];
+        // A loader makes an empty write after a failure.
+        answers.splice(2..2, (way == "load").then_some(None));
+        let client = Client::for_url(&gateway(&answers).await.0).unwrap();
+        let write = WriteRequest::from(vec![Op::put_text("a", Revision(1), "text", None)]);
+        let error = match way {
+            "deliver" => client.deliver(Index::Keyword, &write, patience).await.unwrap_err(),
+            "patch" => client.patch(write.ops, patience).await.unwrap_err(),
+            _ => crate::Loader::new(client, patience).load(Index::Keyword, write).await.unwrap_err(),
+        };
+        assert_eq!(
+            (error.outcome_unknown(), error.code()),
+            (true, Some(ErrorCode::RevisionDiffers)),
+            "{way}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_stamp_that_comes_after_a_failure_is_set_back() {
+    let (url, seen) = gateway(&[Some(ErrorCode::Unavailable)]).await;
+    let write = WriteRequest::from(vec![Op::put_text("a", Revision(1), "text", None)]);
+    Client::for_url(&url).unwrap().deliver(Index::Keyword, &write, Duration::from_secs(60)).await.unwrap();
+    // The pause of at least 50 ms has room for three commits before the gateway's 7.
+    assert!((1..=4).contains(&seen.lock()[2].2["stamp"].as_u64().unwrap()));
+}
+
+#[tokio::test]
 async fn ids_are_escaped_and_the_key_is_sent() {
     let (url, seen) = gateway(&[Some(ErrorCode::NotFound)]).await;
     let client = Client::new(&ClientOptions { key: Some("k".into()), ..ClientOptions::new([url]) }).unwrap();

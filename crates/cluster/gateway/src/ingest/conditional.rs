@@ -26,7 +26,7 @@ use super::{
     precedence::Precedence,
     stamping::apply_stamp,
 };
-use crate::{audit::DeleteList, services::Services};
+use crate::{audit::DeleteList, error::unavailable, services::Services};
 
 /// A batch is turned away up to three times for neighbours, and once for each other put or new leader that comes while it looks for the last.
 const MOST_ATTEMPTS: usize = 10;
@@ -61,7 +61,20 @@ pub struct Saved {
 }
 
 impl ConditionalWrite<'_> {
+    /// Once an attempt is in doubt, no error may say that nothing is saved.
     pub async fn save(self, services: &Services) -> Result<Saved, ApiError> {
+        let mut is_in_doubt = false;
+        self.make_attempts(services, &mut is_in_doubt).await.map_err(|error| match is_in_doubt {
+            true => unavailable(format!(
+                "the log did not answer one attempt at the batch, and a later one failed with {}. It may yet be saved; \
+                 sending it again is safe",
+                error.code
+            )),
+            false => error,
+        })
+    }
+
+    async fn make_attempts(self, services: &Services, is_in_doubt: &mut bool) -> Result<Saved, ApiError> {
         let Self { index, mut batch, places, patches, stamp, deletes, is_looked_up_later } = self;
         // A text that the batch itself replaces is never stored, but its vectors may be.
         let texts = if index == Index::Keyword { batch.puts.clone() } else { Vec::new() };
@@ -102,8 +115,10 @@ impl ConditionalWrite<'_> {
             for (id, doubt) in caught.iter().chain(&caught_patched) {
                 services.add_doubt(Some(id), doubt.clone(), &mut attempt, &mut listed);
             }
-            match services.ingest.save(index, attempt, listed).await {
-                Err(Unsaved::TurnedAway(found)) if batch.times_turned_away + 1 < MOST_ATTEMPTS => {
+            let outcome = services.ingest.save(index, attempt, listed).await;
+            *is_in_doubt |= matches!(outcome, Err(Unsaved::TurnedAway { in_doubt: true, .. }));
+            match outcome {
+                Err(Unsaved::TurnedAway { found, .. }) if batch.times_turned_away + 1 < MOST_ATTEMPTS => {
                     batch.times_turned_away += 1;
                     look_ups.note(&found);
                     findings = found;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, value::RawValue};
-use tidemark_api::{ApiError, Fields, Op, OpKind};
+use tidemark_api::{ApiError, ErrorCode, Fields, Op, OpKind};
 use tidemark_core::{Commit, DocKey, Revision, limits::MAX_FIELDS_BYTES};
 
 use super::fields;
@@ -52,17 +52,25 @@ pub fn changes_again(earlier: &str, now: &str, next: &str) -> Result<bool, ApiEr
 
 /// Takes the patches out of a checked batch, and leaves every op in its place.
 ///
-/// A patch of a revision that the batch has just put changes that put. One of a revision that the batch replaces or deletes is
-/// dropped, so that a retry of such a batch is answered as it was.
+/// A patch of a revision that the batch has just put changes that put. One of a revision that the batch then replaces or deletes
+/// is dropped, so that a retry of such a batch is answered as it was. One that follows such an op is refused.
 pub fn take_patches(ops: &mut [Op]) -> Result<Vec<Patch>, ApiError> {
     if ops.iter().all(|op| op.op != OpKind::Patch) {
         return Ok(Vec::new());
     }
     let mut last_puts = BTreeMap::new();
     let mut ended_through = BTreeMap::<_, u64>::new();
-    for (place, op) in ops.iter().enumerate().filter(|(_, op)| op.op != OpKind::Patch) {
+    for (place, op) in ops.iter().enumerate() {
         let (key, is_put) = (DocKey::of(&op.id), op.op == OpKind::Put);
         let ended = ended_through.entry(key).or_default();
+        if op.op == OpKind::Patch {
+            if op.revision.0 <= *ended {
+                let message =
+                    format!("an earlier op of the batch deletes or replaces revision {}", op.revision);
+                return Err(ApiError::new(ErrorCode::RevisionDiffers, message).in_op(place, &op.id));
+            }
+            continue;
+        }
         *ended = (op.revision.0 - u64::from(is_put)).max(*ended);
         if is_put {
             last_puts.insert((key, op.revision), place);
@@ -192,6 +200,9 @@ mod tests {
         ] {
             assert_eq!(take_patches(&mut ops).unwrap().len(), usize::from(asks_index), "{ops:?}");
             assert_eq!(ops.iter().rev().find_map(|op| op.fields.as_ref()).map(Fields::json), fields);
+        }
+        for mut ops in [vec![delete(2), set()], vec![put(3), set()]] {
+            assert_eq!(take_patches(&mut ops).err().map(|it| it.code), Some(ErrorCode::RevisionDiffers));
         }
     }
 }

@@ -3,6 +3,7 @@
 mod backlog;
 mod batch;
 mod conditional;
+mod earlier_fields;
 mod edits;
 mod fields;
 mod held;

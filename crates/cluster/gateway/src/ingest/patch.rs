@@ -7,10 +7,11 @@
 //! the same field, and nothing records which fields that changed. Such a patch is refused, unless it would change nothing, as a
 //! retry would not.
 //!
-//! Its writer may send it again with a new stamp, and name the first. It then replaces only values that the row had at that commit.
-//! The new stamp is still needed: a late copy would pass that test once a later patch had set the field back.
+//! Its writer may send it again with a new stamp, and name the first. The new stamp is needed to put it in order with the others.
+//!
+//! No attempt replaces a field that has [changed](earlier_fields) since the first stamp's commit, even if it was set back.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
     SUBMIT_TIMEOUT,
+    earlier_fields::{self, Earlier},
     edits::{Patch, Patches, changes_again},
     held::{LONGEST_WAIT, export},
 };
@@ -79,17 +81,18 @@ pub async fn resolve<'a>(
         .pinned(&wanted, |pin| async move { read(&pin, &patches.all, &ingest.patch_room).await })
         .await?;
     let are_later = is_later(services, stamp, &held.standings).await?;
-    let earlier = match patches.first_stamp {
-        Some(first) => earlier_fields(services, &patches.all, &held.standings, first).await?,
-        None => BTreeMap::new(),
-    };
+    let first = patches.first_stamp.unwrap_or(stamp.commit());
+    let mut is_restamped = is_later(services, PutStamp::at(first), &held.standings).await?;
+    is_restamped.iter_mut().for_each(|it| *it = !*it);
+    let earlier = earlier_fields::since(services, first, held.at, &held.standings, &is_restamped).await?;
     let (rows, patches) = (held.puts, patches.clone());
     let work = move || {
         let (mut puts, mut overtaken) = (Vec::new(), Vec::new());
         for ((patch, row), is_later) in patches.all.iter().zip(rows).zip(are_later) {
             match patched(patch, row, stamp, is_later, earlier.get(&patch.key))? {
                 Outcome::Put(put) => puts.push(put),
-                Outcome::Overtaken => overtaken.push(patch.id.clone()),
+                Outcome::Overtaken if patches.first_stamp.is_some() => overtaken.push(patch.id.clone()),
+                Outcome::Overtaken => return Err(needs_stamp(patch)),
                 Outcome::Needless => {}
             }
         }
@@ -108,48 +111,6 @@ async fn is_later(
     let keys = Vec::from_iter(rows.iter().map(|(key, _)| (*key, stamp)));
     let lifts = services.lifts_for(Index::Keyword, &keys, |it| *it).await?;
     Ok(rows.iter().map(|(key, now)| now.stamps.keyword < lifts.stamp(*key, stamp)).collect())
-}
-
-/// The rows that have been written since a first stamp, with their fields at its commit. Those are unknown if the index had
-/// another revision then, or the commit has expired.
-async fn earlier_fields(
-    services: &Services,
-    patches: &[Patch],
-    rows: &[(DocKey, Standing)],
-    first_stamp: Commit,
-) -> Result<BTreeMap<DocKey, Option<String>>, ApiError> {
-    let are_untouched = is_later(services, PutStamp::at(first_stamp), rows).await?;
-    let written = patches.iter().zip(are_untouched).filter(|(_, is_untouched)| !is_untouched);
-    let written = &BTreeMap::from_iter(written.map(|(patch, _)| (patch.key, patch)));
-    let mut earlier = BTreeMap::from_iter(written.keys().map(|&key| (key, None)));
-    let numbering = services.views.numbering();
-    let at = numbering.inner(Index::Keyword, first_stamp);
-    if written.is_empty() || numbering.outer(Index::Keyword, at) != first_stamp {
-        return Ok(earlier);
-    }
-    let mut wanted = Wanted::for_write(LONGEST_WAIT);
-    wanted.at.keyword = Some(at);
-    let found = services.views.pinned(&wanted, |pin| async move {
-        let then = pin.standings(pin.view().await?, written.keys().copied()).await?;
-        let held =
-            written.values().zip(then).filter(|(patch, then)| then.held.keyword == Some(patch.revision));
-        let (keys, mut found) = (Vec::from_iter(held.map(|(patch, _)| patch.key)), Vec::new());
-        let partition = |key: &DocKey| key.partition(pin.partitions());
-        for mut rest in keys.chunk_by(|one, other| partition(one) == partition(other)) {
-            while !rest.is_empty() {
-                let rows = export(&pin, Index::Keyword, at, rest.to_vec()).await?;
-                found
-                    .extend(rows.iter().map(|row| (row.key, fields_of(&row.content).ok().map(String::from))));
-                rest = &rest[rows.len()..];
-            }
-        }
-        Ok(found)
-    });
-    match found.await {
-        Err(error) if error.code == ErrorCode::ViewExpired => {}
-        found => earlier.extend(found?),
-    }
-    Ok(earlier)
 }
 
 /// The rows as they are, in the order of the patches.
@@ -209,7 +170,7 @@ fn patched(
     row: Put,
     stamp: PutStamp,
     is_later: bool,
-    earlier: Option<&Option<String>>,
+    earlier: Option<&Earlier>,
 ) -> Result<Outcome, ApiError> {
     let damaged =
         |_| unavailable("a shard sent a row that this gateway can't read").in_op(patch.place, &patch.id);
@@ -217,22 +178,32 @@ fn patched(
     match (patch.apply(now)?, is_later) {
         (None, false) => Ok(Outcome::Needless),
         (None, true) => Ok(Outcome::Put(Put { stamp, ..row })),
-        (Some(fields), true) => Ok(match earlier {
-            Some(None) => Outcome::Overtaken,
-            Some(Some(earlier)) if changes_again(earlier, now, &fields)? => Outcome::Overtaken,
-            _ => Outcome::Put(Put {
+        (Some(fields), true) => {
+            let is_overtaken = match earlier {
+                None => false,
+                Some(Earlier::Unknown) => true,
+                Some(Earlier::Fields(all)) => all
+                    .iter()
+                    .try_fold(false, |any, it| Ok::<_, ApiError>(any || changes_again(it, now, &fields)?))?,
+            };
+            if is_overtaken {
+                return Ok(Outcome::Overtaken);
+            }
+            Ok(Outcome::Put(Put {
                 stamp,
                 content: with_fields(&row.content, &fields).map_err(damaged)?,
                 ..row
-            }),
-        }),
-        (Some(_), false) => {
-            let message = "the filing has been written since this batch's `stamp` was taken, so the patch might undo a later \
-                change. If it is still wanted, make an empty write to this index, and send the `commit` of its answer as `stamp`. \
-                With the old one as `first_stamp`, it replaces no field that has changed since";
-            Err(ApiError::new(ErrorCode::NeedsStamp, message).in_op(patch.place, &patch.id))
+            }))
         }
+        (Some(_), false) => Err(needs_stamp(patch)),
     }
+}
+
+fn needs_stamp(patch: &Patch) -> ApiError {
+    let message = "the filing has been written since this batch's `stamp` was taken, so the patch might undo a later \
+        change. If it is still wanted, make an empty write to this index, and send the `commit` of its answer as `stamp`. \
+        With the old one as `first_stamp`, it replaces no field that has changed since";
+    ApiError::new(ErrorCode::NeedsStamp, message).in_op(patch.place, &patch.id)
 }
 
 /// The same for a filing that is unknown, sealed or withheld.

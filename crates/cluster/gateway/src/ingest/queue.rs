@@ -50,7 +50,11 @@ pub enum Unsaved {
     /// It was tested against seal rules that are out of date.
     RulesChanged,
     /// The leader has found other puts of its revisions, or of those of a batch that it was joined with.
-    TurnedAway(Findings),
+    /// If it is `in_doubt`, a copy may still land.
+    TurnedAway {
+        found: Findings,
+        in_doubt: bool,
+    },
     /// It can never be saved.
     Refused(ApiError),
     Other(ApiError),
@@ -63,19 +67,19 @@ impl From<ApiError> for Unsaved {
 }
 
 /// Joins the findings about one batch's checks, which are all of one moment.
-fn turned_away(found: impl Iterator<Item = Findings>) -> Unsaved {
+fn turned_away(found: impl Iterator<Item = Findings>, in_doubt: bool) -> Unsaved {
     let joined = found.reduce(|mut all, more| {
         all.suspects.extend(more.suspects);
         all
     });
-    Unsaved::TurnedAway(joined.unwrap_or_default())
+    Unsaved::TurnedAway { found: joined.unwrap_or_default(), in_doubt }
 }
 
 impl From<LogError> for Unsaved {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Rejected(Rejection::RulesChanged) => Self::RulesChanged,
-            LogError::Rejected(Rejection::MetOtherPuts(found)) => turned_away(found.into_iter()),
+            LogError::TurnedAway { found, in_doubt } => turned_away(found.into_iter(), in_doubt),
             error if error.maybe_saved() => Self::Other(from_log(error)),
             error => Self::Refused(from_log(error)),
         }
@@ -86,7 +90,7 @@ impl From<Unsaved> for ApiError {
     fn from(unsaved: Unsaved) -> Self {
         match unsaved {
             Unsaved::RulesChanged => from_log(Rejection::RulesChanged.into()),
-            Unsaved::TurnedAway(_) => unavailable(
+            Unsaved::TurnedAway { .. } => unavailable(
                 "other batches keep putting this one's revisions. Nothing was saved; send it again",
             ),
             Unsaved::Refused(error) | Unsaved::Other(error) => error,
@@ -264,10 +268,10 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
             }))
             .await;
         }
-        Err(LogError::Rejected(Rejection::MetOtherPuts(found))) => {
+        Err(LogError::TurnedAway { found, in_doubt }) => {
             let mut found = found.into_iter();
             for (entry, checks) in entries.into_iter().zip(checks) {
-                let _ = entry.answer.send(Err(turned_away(found.by_ref().take(checks))));
+                let _ = entry.answer.send(Err(turned_away(found.by_ref().take(checks), in_doubt)));
             }
         }
         outcome => {

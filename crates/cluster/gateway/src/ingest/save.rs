@@ -156,7 +156,8 @@ impl Ingest {
         let described = match &outcome {
             Ok(stamp) => format!("commit {}", self.views.numbering().outer(index, stamp.commit)),
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
-            Err(Unsaved::TurnedAway(_)) => "not saved, as a put may have had a rival".into(),
+            Err(Unsaved::TurnedAway { in_doubt: true, .. }) => ErrorCode::Unavailable.to_string(),
+            Err(Unsaved::TurnedAway { .. }) => "not saved, as a put may have had a rival".into(),
             Err(Unsaved::Refused(error)) => format!("not saved, as it was refused with {}", error.code),
             Err(Unsaved::Other(error)) => error.code.to_string(),
         };

@@ -185,6 +185,7 @@ impl LogClient {
                 *recent.lock() = None;
                 Refusal::DeadlinePassed
             }
+            Ok(Err(Rejection::MetOtherPuts(found))) => return Err(LogError::TurnedAway { found, in_doubt }),
             Ok(Err(rejection)) => return Err(rejection.into()),
             Err(_) if in_doubt && self.lacks_witnesses() => Refusal::InDoubt(
                 "a write needs every voter or any one shard, and a voter and all shards are down; start one of them".into(),

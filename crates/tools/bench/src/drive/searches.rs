@@ -231,7 +231,7 @@ pub(super) fn cause(error: &Error) -> String {
         Error::Refused { error, .. } => error.code.to_string(),
         Error::Unreachable { .. } => "unreachable".into(),
         Error::NoAnswer { .. } | Error::MayActLater { .. } => "no answer".into(),
-        Error::Unexpected { .. } | Error::Options(_) => "unexpected answer".into(),
+        Error::Unexpected { .. } | Error::InDoubt(_) | Error::Options(_) => "unexpected answer".into(),
     }
 }
 

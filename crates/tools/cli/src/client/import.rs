@@ -163,13 +163,14 @@ impl Target {
     /// No input may be read before this returns, or it could undo a correction that is made in between.
     async fn reach(args: &Args) -> Result<Self> {
         let client = Client::new(&args.client)?;
+        let start = client.start(Index::Keyword);
         // A wrong address fails at once.
         let mut status = client.status().await?;
         // Only a leader knows an index's newest commit.
         if status.indexes.values().any(|index| index.log.is_none()) {
             status = Loader::new(client.clone(), args.patience).status().await?;
         }
-        Ok(Self { client, began_after: status.indexes.map(|it| it.saved_commit), status })
+        Ok(Self { client, began_after: status.indexes.map(|it| start.stamp(it.saved_commit)), status })
     }
 }
 

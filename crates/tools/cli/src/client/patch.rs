@@ -127,7 +127,7 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(error) = failure.into_inner() {
         let saved = format!("{} of {} patches are known to be saved", report.patched, ops.len());
         return Err(match error.code() {
-            Some(ErrorCode::NeedsStamp) => anyhow!(
+            Some(ErrorCode::NeedsStamp) if !error.outcome_unknown() => anyhow!(
                 "{saved}. Another writer has changed some of the other filings meanwhile. If the patches should replace \
                  that change, run the command again"
             ),

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tidemark_client::{
     Client, ClientOptions,
-    api::{ErrorCode, Fields, Op},
+    api::{Fields, Op},
 };
 use tidemark_core::Revision;
 
@@ -79,6 +79,29 @@ async fn a_patch_changes_fields_as_a_correction_does_and_no_late_copy_undoes_a_l
 }
 
 #[tokio::test]
+async fn a_patch_sees_a_change_of_its_field_that_has_an_older_stamp_or_was_set_back() {
+    let cluster = Cluster::start().await;
+    cluster.load(&ranked(0..3)).await;
+    let (older, first) = (stamp(&cluster).await, stamp(&cluster).await);
+    let court = |rank, court: &str| op(rank, json!({"set": {"court": court}}));
+    let before = held(&cluster, 1).await["fields"]["court"].take();
+    send(&cluster, &older, json!([court(0, "corrected")])).await.unwrap();
+    for fields in
+        [json!({"a": 1}), json!({"court": "for a while"}), json!({"court": before}), json!({"a": 2})]
+    {
+        set(&cluster, 1, fields).await.unwrap();
+        set(&cluster, 2, json!({"other": stamp(&cluster).await})).await.unwrap();
+    }
+    send(&cluster, &first, json!([court(0, "late")])).await.unwrap_err().assert(409, "needs_stamp", "later");
+    let ops = [0, 1, 2].map(|rank| court(rank, "late"));
+    let again = json!({"ops": ops, "stamp": stamp(&cluster).await, "first_stamp": first});
+    assert_eq!(cluster.try_write("keyword", again).await.unwrap()["lost"], json!(names([0, 1])));
+    for (rank, court) in [json!("corrected"), before, json!("late")].into_iter().enumerate() {
+        assert_eq!(held(&cluster, rank).await["fields"]["court"], court);
+    }
+}
+
+#[tokio::test]
 async fn patches_and_corrections_that_meet_lose_nothing_unreported() {
     let cluster = Cluster::start().await;
     cluster.load(&ranked(0..21)).await;
@@ -120,17 +143,16 @@ async fn no_field_goes_back_while_nodes_fail() {
         let mut saved = 0;
         for value in 1.. {
             let set = Fields::from_value(&json!({&field: value})).unwrap();
-            match client.patch(vec![Op::patch(name(0), Revision(1), set, vec![])], PATIENCE).await {
-                Ok(answer) => {
-                    saved = value;
-                    let read = json!({"ids": [name(0)], "session": answer.session});
-                    if let Ok(now) = reader.post("/v1/indexes/keyword/read", read).await {
-                        assert_eq!(now["documents"][0]["fields"][&field], value);
-                    }
-                }
-                Err(error) => assert_eq!(error.code(), Some(ErrorCode::NeedsStamp), "{error}"),
+            let answer =
+                client.patch(vec![Op::patch(name(0), Revision(1), set, vec![])], PATIENCE).await.unwrap();
+            // Only this writer changes its field, so no fault and no other writer may fail it.
+            assert_eq!(answer.lost, [""; 0]);
+            saved = value;
+            let read = json!({"ids": [name(0)], "session": answer.session});
+            if let Ok(now) = reader.post("/v1/indexes/keyword/read", read).await {
+                assert_eq!(now["documents"][0]["fields"][&field], value);
             }
-            if is_over.get() && saved == value {
+            if is_over.get() {
                 break;
             }
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -291,3 +291,28 @@ async fn a_copy_of_a_correction_is_not_refused_however_far_the_index_lags() {
     sleep(seconds(20)).await;
     assert_eq!(copy().await.unwrap().superseded, None);
 }
+
+/// Its first copy is held up on the way to the leader, which is each voter in some round. The second meets a rival.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_refused_never_lands_later() {
+    let (cluster, first) = loaded(Shape { partitions: 1, replicas: 1, ..Shape::default() }).await;
+    let (second, mut in_doubt) = (cluster.clients().remove(1), 0);
+    for (round, voter) in cluster.with_role(Role::Log).iter().enumerate() {
+        let (id, bystander) = (format!("rivalled-{round}"), format!("bystander-{round}"));
+        first.write(INDEX, put(&bystander, "public")).await.unwrap();
+        cluster.bed.network.cut(&first.address, voter);
+        let ops = [put(&id, "second").ops, vec![Op::delete(&bystander, Revision(1))]].concat();
+        let rival = async {
+            sleep(Duration::from_millis(50)).await;
+            let _ = second.write(INDEX, put(&id, "first")).await;
+        };
+        let code = tokio::join!(first.write(INDEX, ops.into()), rival).0.err().and_then(|it| it.code());
+        second.write(INDEX, vec![Op::put_text(&id, Revision(2), "second", None)].into()).await.unwrap();
+        cluster.bed.network.heal();
+        sleep(seconds(5)).await;
+        let is_sealed = text_of(&second, &bystander).await.is_none();
+        assert!(!(is_sealed && code.is_some_and(|it| it.http_status() < 500)), "round {round}: {code:?}");
+        in_doubt += usize::from(code == Some(ErrorCode::Unavailable));
+    }
+    assert!(in_doubt > 0);
+}
