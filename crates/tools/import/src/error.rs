@@ -65,7 +65,7 @@ pub enum Error {
     #[error("the input changed during the import; run it again")]
     Changed,
     #[error(
-        "the {index} index did not save the filings from {from} on: {cause}. Run the same command again to resume"
+        "the {index} index did not confirm the filings from {from} on: {cause}. Run the same command again to resume"
     )]
     Unsaved { index: Index, from: Place, cause: Box<tidemark_client::Error> },
     #[error(

@@ -111,6 +111,10 @@ fn apply(json: &str, edits: &[Edit]) -> Result<Option<String>, ApiError> {
         BTreeMap::from_iter(before.iter().zip(0..).map(|((name, value), rank)| (&**name, (rank, *value))));
     let mut ranks = before.len()..;
     for Edit { set, unset } in edits {
+        let names =
+            BTreeSet::from_iter(set.iter().map(|(name, _)| &**name).chain(unset.iter().map(|it| &**it)));
+        let others = after.keys().filter(|name| !names.contains(*name));
+        check_spellings(names.iter().copied().filter(|name| !after.contains_key(name)), others.copied())?;
         for name in unset {
             after.remove(&**name);
         }
@@ -129,6 +133,21 @@ fn apply(json: &str, edits: &[Edit]) -> Result<Option<String>, ApiError> {
     let json = format!("{{{}}}", Vec::from_iter(members).join(","));
     check_at_most("`fields`, once patched,", json.len(), MAX_FIELDS_BYTES, "bytes")?;
     Ok(Some(json))
+}
+
+/// A patch of `Matter` would leave `matter` as it is, and with it the filing on the wrong side of a wall.
+fn check_spellings<'a>(
+    new: impl Iterator<Item = &'a str>,
+    others: impl Iterator<Item = &'a str>,
+) -> Result<(), ApiError> {
+    let plain = |name: &str| name.trim().to_lowercase();
+    let new = BTreeMap::from_iter(new.map(|name| (plain(name), name)));
+    match others.filter(|_| !new.is_empty()).find_map(|other| Some((new.get(&plain(other))?, other))) {
+        Some((new, other)) => Err(ApiError::invalid(format!(
+            "the filing has no field {new:?}, but has {other:?}. Patch that one, or name it in `unset` too"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Numbers are compared as they are written, since two long ones may round alike.
@@ -177,6 +196,18 @@ mod tests {
             let next = applied(now, vec![patch(1, set, unset)]).unwrap().unwrap();
             assert_eq!(changes_again(earlier, now, &next).unwrap(), counts, "{next}");
         }
+    }
+
+    #[test]
+    fn another_spelling_of_a_fields_name_is_refused_unless_it_replaces_that() {
+        let held = r#"{"matter":"M-1"}"#;
+        for (set, unset) in [(r#"{"Matter":"M-7"}"#, &[][..]), ("{}", &["MATTER "])] {
+            assert!(
+                applied(held, vec![patch(1, set, unset)]).unwrap_err().message.contains(r#"has "matter""#)
+            );
+        }
+        let renamed = applied(held, vec![patch(1, r#"{"Matter":"M-7"}"#, &["matter"])]).unwrap().unwrap();
+        assert_eq!(renamed, r#"{"Matter":"M-7"}"#);
     }
 
     #[test]

@@ -78,6 +78,10 @@ impl FilterArgs {
     /// For when nothing matched: `fee=12.50` is compared as it is spelled, and so misses the number 12.5.
     pub fn advice(&self) -> String {
         let advice = self.conditions.iter().find_map(|(field, condition)| {
+            let imported = tidemark_import::column_name(field);
+            if imported != *field {
+                return Some(format!(" Import names a column in lower case, as in {imported}."));
+            }
             let written = condition.scalars().first()?.spelled();
             let is_compact = written.len() == "20100131".len() && spelling::is_digits(&written);
             if let Some(day) = spelling::instant(&written).filter(|_| is_compact).map(|time| time.date()) {
@@ -85,7 +89,13 @@ impl FilterArgs {
             } else if matches!(condition, Condition::Range(..)) {
                 return None;
             }
-            if spelling::is_other_date(&written) {
+            if let Some(flag) =
+                ["true", "false"].iter().find(|it| **it != written && it.eq_ignore_ascii_case(&written))
+            {
+                return Some(format!(
+                    " {field}={written} was compared as text; for the boolean, write {flag}."
+                ));
+            } else if spelling::is_other_date(&written) {
                 return Some(format!(" {field}={written} was compared as text; write a date as 2010-01-31."));
             }
             let number = Scalar::of_numeral(&written)?.spelled();

@@ -1,7 +1,7 @@
 //! `tidemark patch`.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, BufRead, BufReader},
     path::{Path, PathBuf},
@@ -15,15 +15,16 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use tidemark_client::{
     Client, ClientOptions, Error, Loader,
-    api::{ErrorCode, Fields, ListRequest, Op, Session, Withheld, json_problem},
+    api::{ErrorCode, Fields, ListRequest, Op, SearchFilter, SearchRequest, Session, Withheld, json_problem},
 };
-use tidemark_core::{Commit, Index, Revision, Scalar, limits::MAX_REVISION};
+use tidemark_core::{Commit, Condition, Filter, Index, Revision, limits::MAX_REVISION};
+use tidemark_import::{ColumnType, FieldReader, column_name};
 
 use super::{
     filter::FilterArgs,
     import::check_none_withheld,
-    output::{Format, confirm, count},
-    seal::list_pages,
+    output::{Format, confirm, count, note},
+    seal::{list_pages, patiently},
 };
 
 /// Most opinions' texts then fit the gateway's limit, and few batches meet another writer's change.
@@ -42,12 +43,15 @@ pub struct Args {
     /// JSON Lines, each with id, revision, and set or unset. - is standard input
     #[arg(long, value_name = "FILE", conflicts_with_all = ["conditions", "filter"])]
     from: Option<PathBuf>,
-    /// Add or replace a field. 12, 0.5 and true are not text. May be repeated
+    /// Add or replace a field. The value is read as import reads a cell. May be repeated
     #[arg(long, value_name = "FIELD=VALUE", value_parser = assignment)]
-    set: Vec<(String, Value)>,
+    set: Vec<(String, String)>,
     /// The same for an object of fields, such as {"judges": ["Lynch"], "docket": "12"}
-    #[arg(long, value_name = "JSON", value_parser = |json: &str| serde_json::from_str::<Map<String, Value>>(json))]
-    set_json: Option<Map<String, Value>>,
+    #[arg(long, value_name = "JSON")]
+    set_json: Option<String>,
+    /// Read a field's values as import's --type does, such as fee=text or filed=%m/%d/%Y. May be repeated
+    #[arg(long = "type", value_name = "FIELD=TYPE")]
+    types: Vec<ColumnType>,
     /// Remove these fields
     #[arg(long, value_name = "FIELD,…", value_delimiter = ',')]
     unset: Vec<String>,
@@ -76,6 +80,15 @@ struct Line {
     unset: Option<Vec<String>>,
 }
 
+#[derive(Default)]
+struct Change {
+    set: Map<String, Value>,
+    unset: Vec<String>,
+}
+
+/// A change, and the revision of each filing that gets it.
+type Job = (Change, BTreeMap<String, Revision>);
+
 #[derive(Default, Serialize)]
 struct Report {
     patched: u64,
@@ -83,28 +96,40 @@ struct Report {
     lost: Vec<String>,
     /// Those that now match a rule.
     withheld: Vec<Withheld>,
+    /// The matches of the filter that were withheld already, and so could not be patched.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    passed_over: Vec<String>,
     /// A search with this session sees them all.
     session: Session,
 }
 
-fn assignment(text: &str) -> Result<(String, Value)> {
+fn assignment(text: &str) -> Result<(String, String)> {
     let (name, value) = text.split_once('=').context("write it as FIELD=VALUE")?;
     let (name, value) = (name.trim(), value.trim());
     ensure!(!name.is_empty() && !value.is_empty(), "it needs a field and a value; --unset removes a field");
     ensure!(!value.starts_with(['[', '{', '"']), "for a list, or a text that begins so, give --set-json");
-    let typed = Scalar::Text(value.into()).typed().and_then(|_| serde_json::from_str(value).ok());
-    Ok((name.into(), typed.unwrap_or(value.into())))
+    Ok((name.into(), value.into()))
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = Client::new(&args.client)?;
-    let set = if args.from.is_none() { args.fields_to_set()? } else { Fields::default() };
+    let (client, reader) = (Client::new(&args.client)?, FieldReader::new(args.types.clone()));
+    let change = if args.from.is_none() { args.change(&reader)? } else { Change::default() };
     // Whatever is changed from here on stays, even if the input or the answer to a question is long in coming.
     let stamp = client.stamp_for_patches(args.patience).await.context("nothing was patched")?;
-    let mut ops = match &args.from {
-        Some(file) => read_lines(file).with_context(|| format!("nothing was patched: {}", file.display()))?,
-        None => args.ops(&client, set).await.context("nothing was patched")?,
+    let mut report = Report::default();
+    let jobs = match &args.from {
+        Some(file) => {
+            read_lines(file, &reader).with_context(|| format!("nothing was patched: {}", file.display()))?
+        }
+        None if args.ids.is_empty() => {
+            vec![(
+                change,
+                args.matches(&client, &mut report.passed_over).await.context("nothing was patched")?,
+            )]
+        }
+        None => vec![(change, args.named(&client).await.context("nothing was patched")?)],
     };
+    let mut ops = to_ops(&client, jobs).await.context("nothing was patched")?;
     // One filing's patches share a batch, and so keep their order.
     ops.sort_by(|one, other| one.id.cmp(&other.id));
     let mut batches = Vec::<Vec<Op>>::new();
@@ -114,7 +139,7 @@ pub async fn run(args: Args) -> Result<()> {
             None => batches.push(filing.to_vec()),
         }
     }
-    let (report, failure) = (Mutex::new(Report::default()), Mutex::new(None));
+    let (report, failure) = (Mutex::new(report), Mutex::new(None));
     let save_unless_failed = async |batch| {
         if failure.lock().is_none()
             && let Err(error) = save(&client, stamp, batch, args.patience, &report).await
@@ -135,7 +160,11 @@ pub async fn run(args: Args) -> Result<()> {
         });
     }
     args.format.print(&report, |it| format!("Patched {}.", count(it.patched, "filing")))?;
-    let outcomes = [check_none_lost(&report.lost), check_none_withheld(&report.withheld)];
+    let outcomes = [
+        check_none_lost(&report.lost),
+        check_none_withheld(&report.withheld),
+        check_none_passed_over(&report.passed_over),
+    ];
     let failures = Vec::from_iter(outcomes.iter().filter_map(|it| Some(it.as_ref().err()?.to_string())));
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
@@ -150,6 +179,52 @@ fn check_none_lost(lost: &[String]) -> Result<()> {
         String::from_iter(lost.iter().take(10).map(|id| format!("\n  {id:?}")))
     );
     Ok(())
+}
+
+fn check_none_passed_over(ids: &[String]) -> Result<()> {
+    ensure!(
+        ids.is_empty(),
+        "the filter also matches {} that can't be patched while withheld. Run the command again after any release:{}",
+        count(ids.len() as u64, "filing"),
+        String::from_iter(ids.iter().map(|id| format!("\n  {id:?}")))
+    );
+    Ok(())
+}
+
+async fn to_ops(client: &Client, jobs: Vec<Job>) -> Result<Vec<Op>> {
+    let mut stored_names = BTreeMap::new();
+    let names = jobs.iter().flat_map(|(change, _)| change.set.keys().chain(&change.unset));
+    for name in BTreeSet::from_iter(names) {
+        stored_names.insert(name, stored_name(client, name).await?);
+    }
+    let mut ops = Vec::new();
+    for (Change { set, unset }, filings) in &jobs {
+        let renamed = BTreeMap::from_iter(set.iter().map(|(name, value)| (&stored_names[name], value)));
+        ensure!(renamed.len() == set.len(), "a field is set twice, in two spellings");
+        let (set, unset) =
+            (Fields::from_value(&renamed)?, Vec::from_iter(unset.iter().map(|it| stored_names[it].clone())));
+        ops.extend(filings.iter().map(|(id, revision)| Op::patch(id, *revision, set.clone(), unset.clone())));
+    }
+    Ok(ops)
+}
+
+/// Import stores the column `Matter` as `matter`, but other writers keep their capitals. So a name is taken as written, unless the
+/// library has it only as import writes it. The gateway refuses a name if the filing itself has another spelling.
+async fn stored_name(client: &Client, written: &str) -> Result<String> {
+    let is_known = async |name: &str| {
+        let filter = Some(SearchFilter(Filter(vec![(name.into(), Condition::Exists)])));
+        let search =
+            SearchRequest { filter, limit: Some(1), timeout_ms: Some(20_000), ..SearchRequest::default() };
+        match patiently(async || client.search(&search).await).await {
+            Err(error) if error.code() == Some(ErrorCode::Forbidden) => Ok(false),
+            found => found
+                .map(|it| !it.hits.is_empty())
+                .with_context(|| format!("cannot look for the field {name:?}")),
+        }
+    };
+    let imported = column_name(written);
+    let is_imported = imported != written && is_known(&imported).await? && !is_known(written).await?;
+    Ok(if is_imported { imported } else { written.into() })
 }
 
 /// Sends a batch in parts if its filings are too large together.
@@ -180,10 +255,10 @@ async fn save(
     Ok(())
 }
 
-fn read_lines(file: &Path) -> Result<Vec<Op>> {
+fn read_lines(file: &Path, reader: &FieldReader) -> Result<Vec<Job>> {
     let lines: Box<dyn BufRead> =
         if file == "-" { Box::new(io::stdin().lock()) } else { Box::new(BufReader::new(File::open(file)?)) };
-    let mut ops = Vec::new();
+    let mut jobs = Vec::new();
     for (number, line) in (1..).zip(lines.lines()) {
         let line = line.with_context(|| format!("line {number}"))?;
         let line = line.trim_start_matches('\u{feff}').trim();
@@ -191,32 +266,28 @@ fn read_lines(file: &Path) -> Result<Vec<Op>> {
             let Line { id, revision, set, unset } = serde_json::from_str(line)
                 .map_err(|error| anyhow!("line {number}: {}", json_problem(&error)))?;
             ensure!(set.is_some() || unset.is_some(), "line {number} needs `set` or `unset`");
-            ops.push(Op::patch(id, revision, set.unwrap_or_default(), unset.unwrap_or_default()));
+            let set = reader
+                .object(set.unwrap_or_default().json())
+                .map_err(|cause| anyhow!("line {number}: {cause}"))?;
+            jobs.push((Change { set, unset: unset.unwrap_or_default() }, [(id, revision)].into()));
         }
     }
-    Ok(ops)
+    Ok(jobs)
 }
 
 impl Args {
-    fn fields_to_set(&self) -> Result<Fields> {
-        let mut set = self.set_json.clone().unwrap_or_default();
-        for (name, value) in &self.set {
+    fn change(&self, reader: &FieldReader) -> Result<Change> {
+        let json = self.set_json.as_deref().unwrap_or("{}");
+        let mut set = reader.object(json).map_err(|cause| anyhow!("--set-json: {cause}"))?;
+        for (name, text) in &self.set {
+            let value = reader.cell(name, text).map_err(|cause| anyhow!("--set: {cause}"))?;
             ensure!(
-                set.insert(name.clone(), value.clone()).is_none(),
+                set.insert(name.clone(), value).is_none(),
                 "{name} is set twice; a list needs --set-json"
             );
         }
         ensure!(!set.is_empty() || !self.unset.is_empty(), "give --set, --set-json or --unset");
-        Ok(Fields::from_value(&set)?)
-    }
-
-    async fn ops(&self, client: &Client, set: Fields) -> Result<Vec<Op>> {
-        let filings =
-            if self.ids.is_empty() { self.matches(client).await? } else { self.named(client).await? };
-        Ok(filings
-            .into_iter()
-            .map(|(id, revision)| Op::patch(id, revision, set.clone(), self.unset.clone()))
-            .collect())
+        Ok(Change { set, unset: self.unset.clone() })
     }
 
     async fn named(&self, client: &Client) -> Result<BTreeMap<String, Revision>> {
@@ -232,14 +303,36 @@ impl Args {
         .collect()
     }
 
-    async fn matches(&self, client: &Client) -> Result<BTreeMap<String, Revision>> {
+    async fn matches(
+        &self,
+        client: &Client,
+        withheld: &mut Vec<String>,
+    ) -> Result<BTreeMap<String, Revision>> {
         let filter = self.filter.filter();
         ensure!(!filter.0.0.is_empty(), "an empty filter would change every filing");
-        let request = ListRequest { filter, past_revisions: false, in_doubt: false, cursor: None };
-        let listed = list_pages(client, request).await?;
-        ensure!(!listed.is_empty(), "no filing matches.{}", self.filter.advice());
-        let question = format!("This would change {}.", count(listed.len() as u64, "filing"));
-        ensure!(self.yes || confirm(question)?, "you said no");
-        Ok(listed.into_iter().map(|it| (it.id, it.revision)).collect())
+        let list = async |past_revisions, in_doubt| {
+            let request = ListRequest { filter: filter.clone(), past_revisions, in_doubt, cursor: None };
+            let listed = list_pages(client, request).await?.into_iter().filter(|it| !it.replaced);
+            anyhow::Ok(BTreeMap::from_iter(listed.map(|it| (it.id, it.revision))))
+        };
+        // Only a list of past revisions has the withheld filings. Any others that it adds have come since the first list.
+        let mut shown = list(false, false).await?;
+        let mut unshown = list(true, false).await?;
+        unshown.retain(|id, _| !shown.contains_key(id));
+        if !unshown.is_empty() {
+            shown.extend(list(false, false).await?);
+        }
+        withheld.extend(unshown.into_keys().filter(|id| !shown.contains_key(id)));
+        let in_doubt = list(false, true).await?;
+        if let Some(id) = in_doubt.keys().next() {
+            let filings = count(in_doubt.len() as u64, "filing");
+            note(format_args!(
+                "Warning: this leaves out {filings}, such as {id:?}, with another spelling of the filter's value."
+            ));
+        }
+        ensure!(!shown.is_empty() || !withheld.is_empty(), "no filing matches.{}", self.filter.advice());
+        let question = format!("This would change {}.", count(shown.len() as u64, "filing"));
+        ensure!(shown.is_empty() || self.yes || confirm(question)?, "you said no");
+        Ok(shown)
     }
 }

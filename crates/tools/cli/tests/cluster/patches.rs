@@ -205,6 +205,34 @@ async fn a_patch_neither_shows_nor_tells_of_what_is_sealed_or_withheld() {
 }
 
 #[tokio::test]
+async fn the_command_reads_names_and_values_as_import_does_and_names_the_withheld_matches() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let line =
+        |rank| json!({"id": name(rank), "text": "A lease.", "Matter": "M-1", "SSN": "x", "docket": rank});
+    desk.write("sheet.jsonl", [0, 1].map(line));
+    desk.run(&cluster, "import sheet.jsonl --blank-vectors").await.unwrap();
+    let long = "50012345620248210001";
+    let patch = async |options: &str| desk.run(&cluster, &format!("patch {} {options}", name(0))).await;
+    patch(&format!(
+        r#"--set Matter=M-7 --set restricted=TRUE --unset SSN --set a={long} --set-json {{"b":{long}}}"#
+    ))
+    .await
+    .unwrap();
+    assert_says(&patch("--set filed=4/3/2019").await.unwrap_err(), &["YYYY-MM-DD"]);
+    patch("--set filed=4/3/2019 --type filed=%m/%d/%Y --set caseName=Doe").await.unwrap();
+    assert_says(&patch("--set casename=Roe").await.unwrap_err(), &[r#"has "caseName""#]);
+    assert_eq!(
+        held(&cluster, 0).await["fields"],
+        json!({"matter": "M-7", "restricted": true, "a": long, "b": long, "filed": "2019-04-03", "caseName": "Doe", "docket": 0})
+    );
+
+    desk.run(&cluster, "seal --where docket=1 --forever --yes").await.unwrap();
+    let said = desk.run(&cluster, "patch --where docket>=0 --set status=shut --yes").await.unwrap_err();
+    assert_says(&said, &["1 filing that can't be patched while withheld", &format!("{:?}", name(1))]);
+    assert_eq!(held(&cluster, 0).await["fields"]["status"], "shut");
+}
+
+#[tokio::test]
 async fn bad_patches_are_refused() {
     let cluster = Cluster::start().await;
     cluster.load(&ranked(0..1)).await;
