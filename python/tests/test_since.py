@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from datetime import UTC, datetime, timedelta
 
 import httpx
 import numpy as np
@@ -10,7 +11,7 @@ from conftest import PROGRAM, running_cluster
 from console import cases, cite, load, needs_browser, picture, seal, search, show_more, titles
 from playwright.sync_api import expect
 
-from tidemark import ApiError, Client, Put
+from tidemark import ApiError, Client, Delete, Put
 
 
 @pytest.fixture(scope="module")
@@ -124,3 +125,19 @@ def test_what_is_new_keeps_every_condition_of_a_programs_search(url, page):
     load(url, [{"id": id, "text": "escheat", "fields": {"judges": panel}} for id, panel in panels.items()])
     page.goto(f"{url}/#new?pages={receipt}")
     expect(titles(page)).to_have_text(["Both"])
+
+
+def test_a_bookmark_says_when_an_index_is_behind(url, tmp_path):
+    command = [PROGRAM, "search", "lateness", "--url", url, "--bookmark", tmp_path / "late"]
+    assert b"behind" not in subprocess.run(command, capture_output=True, check=True).stderr
+    with Client(url) as client:
+        client.writer("token", "stalled").write(complete_through=datetime.now(UTC) - timedelta(days=1))
+        try:
+            client.write("keyword", [Put("late", 1, text="lateness")])
+            said = subprocess.run(
+                [*command, "--session", str(client.session)], capture_output=True, check=True
+            )
+        finally:
+            client.remove_writer("token", "stalled")
+            client.write("keyword", [Delete("late", 1)])
+    assert b"the token index is 1day" in said.stderr and b"left out at least 1 filing" in said.stderr

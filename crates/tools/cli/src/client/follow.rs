@@ -3,7 +3,7 @@
 //! A search's hits are printed before its place is saved. So a run that is cut short may repeat filings, and misses none.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fmt::Display,
     fs,
     io::{self, Write},
@@ -26,6 +26,9 @@ use super::{
 
 /// These make sense for one page of one search.
 const OF_ONE_PAGE: [&str; 6] = ["at", "cursor", "receipt", "total", "facets", "limit"];
+
+/// An index that is this stale is behind by more than its writers' usual delay.
+const BEHIND: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct FollowArgs {
@@ -53,7 +56,8 @@ impl FollowArgs {
         let mut told = BTreeSet::new();
         let mut has_begun = false;
         loop {
-            let mut remarks = BTreeSet::new();
+            // Each under what stays the same while it lasts.
+            let mut remarks = BTreeMap::new();
             match whole_list(client, &request).await {
                 Ok(list) => {
                     if let failed @ Err(_) = print_hits(&list.hits, as_json) {
@@ -68,7 +72,12 @@ impl FollowArgs {
                         let filings = count(list.hits.len() as u64, "new filing");
                         note(format!("{filings}, through commits {}.", list.session));
                     }
-                    remarks.extend(list.warnings.iter().map(|it| format!("Warning: {}", it.message)));
+                    remarks.extend(
+                        list.warnings
+                            .iter()
+                            .map(|it| (it.message.clone(), format!("Warning: {}", it.message))),
+                    );
+                    remarks.extend(self.lags(&list));
                     request.since = Some(list.session);
                     request.session = None;
                     has_begun = true;
@@ -81,17 +90,34 @@ impl FollowArgs {
                     if !told.contains(remark) {
                         note(error);
                     }
-                    remarks.insert(remark.into());
+                    remarks.insert(remark.into(), remark.into());
                 }
                 Err(error) => return Err(error.into()),
             }
-            remarks.difference(&told).for_each(note);
-            told = remarks;
+            remarks.iter().filter(|(about, _)| !told.contains(*about)).for_each(|(_, remark)| note(remark));
+            told = remarks.into_keys().collect();
             if !self.follow {
                 return Ok(());
             }
             sleep(self.every).await;
         }
+    }
+
+    /// An empty list must not pass for proof that nothing was filed. With `--follow`, a brief gap is the next search's to fill.
+    fn lags(&self, list: &SearchResponse) -> impl Iterator<Item = (String, String)> {
+        list.stages.iter().filter_map(|(index, stage)| {
+            let (behind, left_out) =
+                (Duration::from_secs(stage.staleness_ms.div_ceil(1000)), stage.left_out.unwrap_or(0));
+            let effect = match left_out {
+                0 => "so new filings may be missing".into(),
+                _ => format!("and has left out at least {}", count(left_out.into(), "filing")),
+            };
+            let time = humantime::format_duration(behind);
+            let remark = format!(
+                "Warning: the {index} index is {time} behind, {effect}. They will be listed once it has them."
+            );
+            (behind > BEHIND || (left_out > 0 && !self.follow)).then(|| (index.to_string(), remark))
+        })
     }
 }
 
