@@ -122,3 +122,39 @@ def test_staleness_and_an_outage_are_passed_on(url):
 
     drive(url, refused("too_stale"), "--max-staleness", "0s")
     drive(f"http://{free_address()}", refused("unavailable"))
+
+
+def test_long_numbers_stay_whole_and_a_call_that_cannot_be_read_is_answered(url):
+    number = 123456789012345678901234
+    load(
+        url, [{"id": f"account-{n}", "text": "Ledger.", "fields": {"account": number + n}} for n in range(2)]
+    )
+    hello = {
+        "protocolVersion": "2025-06-18",
+        "capabilities": {},
+        "clientInfo": {"name": "test", "version": "1"},
+    }
+    calls = [{"text": "ledger", "filter": {"account": number}}, {"text": "\ud83d"}, {"text": "BAD-BYTE"}]
+    messages = [
+        {"id": "hello", "method": "initialize", "params": hello},
+        {"method": "notifications/initialized"},
+    ]
+    messages += [
+        {"id": id, "method": "tools/call", "params": {"name": "search", "arguments": arguments}}
+        for id, arguments in enumerate(calls)
+    ]
+    lines = "".join(json.dumps({"jsonrpc": "2.0", **it}) + "\n" for it in messages).encode()
+    with subprocess.Popen(
+        [PROGRAM, "mcp", "--url", url], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as server:
+        server.stdin.write(lines.replace(b"BAD-BYTE", b"\xff"))
+        server.stdin.flush()
+        replies = {}
+        while 0 not in replies:
+            reply = json.loads(server.stdout.readline())
+            replies[reply["id"]] = reply
+        server.stdin.close()
+        replies |= {it["id"]: it for it in map(json.loads, server.stdout)}
+    [hit] = json.loads(replies[0]["result"]["content"][0]["text"])["hits"]
+    assert (hit["fields"]["account"], "structuredContent" in replies[0]["result"]) == (number, False)
+    assert all("can't be read" in replies[id]["error"]["message"] for id in (1, 2))

@@ -1,6 +1,7 @@
 """A client outlives the cluster that gave it its session."""
 
 import json
+from datetime import timedelta
 
 import httpx
 import pytest
@@ -85,3 +86,13 @@ def test_a_search_has_the_cluster_check_a_commit_that_the_session_jumped_past(ur
         with pytest.raises(ApiError, match=f"{10**9} does not exist yet"):
             client.search("filing")
         client.search("filing")
+
+
+@pytest.mark.parametrize("call", ["changes", "open_receipt", "hold"])
+def test_every_answer_that_shows_a_commit_advances_the_session(url, call):
+    with Client(url) as writer, Client(url) as reader:
+        writer.write("keyword", [Put(call, 1, text="filing")])
+        page = writer.search("filing", receipt=True)
+        arguments = {"changes": [], "open_receipt": [page.receipt], "hold": ["a", timedelta(minutes=1)]}
+        getattr(reader, call)(*arguments[call])
+        assert reader.session.keyword >= page.at.keyword

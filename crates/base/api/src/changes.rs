@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, PerIndex, Revision, Timestamp};
 use utoipa::ToSchema;
 
-use crate::ByIndex;
+use crate::{ByIndex, Session};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -30,6 +30,9 @@ pub struct ChangesResponse {
     /// `since` is from before a restore or a loss of commits, so every filing is listed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unknown_since: bool,
+    /// A read with it is no older than this page.
+    #[serde(default)]
+    pub session: Session,
     /// Null after the last page.
     pub cursor: Option<String>,
 }

@@ -55,6 +55,9 @@ pub enum ErasurePhase {
     Cleaning,
     /// Every node that was not away has erased the content.
     Finished,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -74,4 +77,7 @@ pub enum ErasureState {
     Waiting,
     /// It is down, and may still have the content. It erases that before it serves again.
     Away,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }

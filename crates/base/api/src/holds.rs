@@ -39,6 +39,9 @@ pub struct Hold {
     /// The size of the replaced rows that it keeps, in one copy. Only in the list.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bytes: Option<u64>,
+    /// The request's, raised to `at`. Only when the hold is placed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

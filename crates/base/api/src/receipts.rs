@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use crate::{ByIndex, CheckRequest, CheckedCitation, Hit, SearchRequest, Stage, Stages, Unchecked};
+use crate::{ByIndex, CheckRequest, CheckedCitation, Hit, SearchRequest, Session, Stage, Stages, Unchecked};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +31,9 @@ pub struct OpenedReceipt {
     /// As they were when the search was answered.
     #[schema(value_type = ByIndex<Stage>)]
     pub stages: Stages,
+    /// The commits of `stages`, or 0 for those from before a restore or a loss of commits.
+    #[serde(default)]
+    pub session: Session,
 }
 
 #[derive(Serialize, ToSchema)]

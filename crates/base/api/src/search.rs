@@ -44,6 +44,9 @@ pub enum Reason {
     HasCitation,
     /// Its text has another citation of a case that the query cites, or names while it is counted.
     HasParallelCitation,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -263,6 +266,9 @@ pub enum WarningCode {
     NameDiffers,
     /// An `&` in `text` may be part of a case's name or may mean `AND`. The message says which was taken.
     TwoReadings,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 impl SearchResponse {
@@ -354,6 +360,9 @@ pub enum Part {
     Majority,
     Concurrence,
     Dissent,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 impl fmt::Display for Part {
@@ -362,6 +371,7 @@ impl fmt::Display for Part {
             Self::Majority => "majority",
             Self::Concurrence => "concurrence",
             Self::Dissent => "dissent",
+            Self::Other => "another part",
         })
     }
 }

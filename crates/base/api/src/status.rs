@@ -93,6 +93,9 @@ pub enum SplitPhase {
     Filling,
     /// The new partitions serve, and the old ones' shards will soon be free.
     Retiring,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -238,6 +241,9 @@ pub enum NodeRole {
     Log,
     Shard,
     Gateway,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -247,6 +253,9 @@ pub enum NodeState {
     Ready,
     CatchingUp,
     Down,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 impl fmt::Display for NodeRole {

@@ -141,7 +141,7 @@ fn base(reason: Option<Reason>) -> f32 {
         Some(Reason::NamedCase | Reason::SimilarName | Reason::NameDiffers) => 6.0,
         Some(Reason::HasCitation) => 4.0,
         Some(Reason::HasParallelCitation) => 2.0,
-        None => 0.0,
+        None | Some(Reason::Other) => 0.0,
     }
 }
 

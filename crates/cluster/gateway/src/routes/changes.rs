@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_api::{ApiError, ChangedDocument, ChangesRequest, ChangesResponse, ErrorCode};
+use tidemark_api::{ApiError, ChangedDocument, ChangesRequest, ChangesResponse, ErrorCode, Session};
 use tidemark_core::{Commit, DocKey, Index, Timestamp};
 use tidemark_wire::shard::{ListChanges, Scope};
 
@@ -99,9 +99,9 @@ async fn page(
                 }
             }
         };
-        Ok((start, pages))
+        Ok((start, pages, Session(reader.numbering().outer_commits(view.at))))
     };
-    let (start, pages) = reader.pinned(&wanted, &attempt).await?;
+    let (start, pages, session) = reader.pinned(&wanted, &attempt).await?;
     let mut found = Vec::from_iter(pages.into_iter().flatten());
     found.sort_unstable_by_key(|changed| changed.key);
     let cursor = (found.len() > PAGE).then(|| cursors.write(&(start, found[PAGE - 1].key)));
@@ -111,5 +111,13 @@ async fn page(
         .map(|it| ChangedDocument { id: it.id, revisions: it.revisions })
         .collect();
     let Start { through, complete_through, clock_lead_ms } = start;
-    Ok(ChangesResponse { documents, through, complete_through, clock_lead_ms, unknown_since, cursor })
+    Ok(ChangesResponse {
+        documents,
+        through,
+        complete_through,
+        clock_lead_ms,
+        unknown_since,
+        session,
+        cursor,
+    })
 }

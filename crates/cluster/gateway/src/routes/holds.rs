@@ -70,7 +70,7 @@ pub(super) fn described((hold, bytes): (log::Hold, Option<u64>)) -> Hold {
         Owner::Token(subject) => Some(format!("token:{subject}")),
         Owner::Unknown | Owner::Backup => None,
     };
-    Hold { id, at, expires, label, owner, created, bytes }
+    Hold { id, at, expires, label, owner, created, bytes, session: None }
 }
 
 impl Gateway {
@@ -78,8 +78,10 @@ impl Gateway {
         let audit = Audit::begin("place hold", format!("for {} s", request.ttl_seconds));
         let services = self.services()?;
         services.views.known_numbering().await?;
+        let session = request.session.unwrap_or_default();
         let place = services.views.numbered(request, |request| place(services, key, request));
-        audit.around(place, |hold| format!("hold {} at {}", hold.id, hold.at)).await
+        let hold = audit.around(place, |hold| format!("hold {} at {}", hold.id, hold.at)).await?;
+        Ok(Hold { session: Some(session.merge(tidemark_api::Session(hold.at))), ..hold })
     }
 
     pub async fn holds(&self, key: &Key) -> Result<HoldList, ApiError> {

@@ -197,6 +197,7 @@ fn summary(erasure: &Erasure) -> String {
         ErasurePhase::Expiring => "is waiting for the commits that can read the content to expire",
         ErasurePhase::Cleaning => "is cleaning the nodes",
         ErasurePhase::Finished => "has finished",
+        ErasurePhase::Other => "is in a phase that only a newer program knows",
     };
     let kind = if erasure.automatic { "Automatic erasure" } else { "Erasure" };
     format!("{kind} {}, of what was sealed before {}, {doing}.", erasure.number, erasure.began)
@@ -205,6 +206,7 @@ fn summary(erasure: &Erasure) -> String {
 fn state(node: &ErasureNode) -> String {
     match node.state {
         ErasureState::Erased => "erased".into(),
+        ErasureState::Other => "in a state that only a newer program knows".into(),
         ErasureState::Rewriting => "rewriting its files, in turn".into(),
         ErasureState::Waiting => format!("waiting: {}", node.cause.as_deref().unwrap_or_default()),
         ErasureState::Away => {

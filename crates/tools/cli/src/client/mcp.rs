@@ -3,6 +3,8 @@
 //! It is a client like any other, with the caller's key. It keeps a session and nothing else, so every answer passes the
 //! cluster's seals when it is asked for.
 
+mod lines;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -49,7 +51,9 @@ struct Search {
     /// In place of `text`: the id of a filing, to find others like it
     like: Option<String>,
     /// Conditions on fields, as in {"court": ["ca1", "scotus"], "filed": {"gte": "2010-01-01"}}
-    filter: Option<Map<String, Value>>,
+    #[serde(default)]
+    #[schemars(with = "Option<Map<String, Value>>")]
+    filter: Option<String>,
     /// How many hits to give; 10 by default
     limit: Option<u64>,
     /// The last answer's `cursor`, with the same arguments, for the next page. It lasts a minute
@@ -135,7 +139,7 @@ impl Server {
                 // A `Value` would round a field's long number, so the text is not made from one.
                 let json = serde_json::to_string(&answer).expect("an answer is plain data");
                 let mut result = CallToolResult::success(vec![ContentBlock::text(&json)]);
-                result.structured_content = json.parse().ok();
+                result.structured_content = json.parse().ok().filter(|answer| !may_be_rounded(answer));
                 return result;
             }
             Err(Error::Refused { error, .. }) => {
@@ -163,13 +167,23 @@ impl Server {
     }
 }
 
+/// Whether it has a whole number that is too long for a `Value`.
+fn may_be_rounded(value: &Value) -> bool {
+    match value {
+        Value::Array(elements) => elements.iter().any(may_be_rounded),
+        Value::Object(members) => members.values().any(may_be_rounded),
+        _ => value.is_f64() && value.as_f64().is_some_and(|it| it.abs() >= i64::MAX as f64),
+    }
+}
+
 #[tool_router]
 impl Server {
     /// Searches the filings. A case that the text names or cites comes first. Each hit has its best passages, with their pages.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn search(&self, Parameters(search): Parameters<Search>) -> CallToolResult {
         let Search { text, like, filter, limit, cursor, receipt } = search;
-        let filtered: SearchRequest = match parse_request(json!({"filter": filter}).to_string().as_bytes()) {
+        let request = format!(r#"{{"filter": {}}}"#, filter.as_deref().unwrap_or("null"));
+        let filtered: SearchRequest = match parse_request(request.as_bytes()) {
             Ok(request) => request,
             Err(error) => return CallToolResult::structured_error(json!({"error": error})),
         };
@@ -226,7 +240,7 @@ impl Server {
         &self,
         Parameters(OpenReceipt { receipt }): Parameters<OpenReceipt>,
     ) -> CallToolResult {
-        self.result(self.client.open_receipt(&receipt).await)
+        self.result(self.client.open_receipt(&receipt).await.inspect(|answer| self.note(answer.session)))
     }
 }
 
@@ -243,6 +257,6 @@ impl ServerHandler for Server {
 pub async fn run(args: Args) -> Result<()> {
     let max_staleness_ms = args.max_staleness.map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
     let server = Server { client: Client::new(&args.client)?, max_staleness_ms, session: Mutex::default() };
-    server.serve(rmcp::transport::stdio()).await?.waiting().await?;
+    server.serve(lines::transport()).await?.waiting().await?;
     Ok(())
 }

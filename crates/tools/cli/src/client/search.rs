@@ -191,6 +191,7 @@ fn describe(reason: Reason) -> &'static str {
         Reason::NameDiffers => "has the citation, under another name",
         Reason::HasCitation => "has the citation",
         Reason::HasParallelCitation => "has a parallel citation",
+        Reason::Other => "another reason",
     }
 }
 
@@ -324,6 +325,16 @@ mod tests {
             "revisions": {"keyword": 1, "dense": 1, "token": 1},
             "fields": {"case": 9400111899223197428490}}"#;
         assert_eq!(hit_rows(&serde_json::from_str(hit).unwrap())[0][3], "case: 9400111899223197428490");
+    }
+
+    #[test]
+    fn names_from_a_newer_cluster_are_passed_over() {
+        let hit = r#"{"id": "a", "score": 1, "scores": {"keyword": 1, "dense": null, "token": null},
+            "revisions": {"keyword": 1, "dense": 1, "token": 1}, "fields": {}, "reason": "new"}"#;
+        assert_eq!(hit_rows(&serde_json::from_str(hit).unwrap())[0][3], "[another reason]");
+        let warning: tidemark_client::api::Warning =
+            serde_json::from_str(r#"{"code": "new", "message": "Mind."}"#).unwrap();
+        assert_eq!(warning.message, "Mind.");
     }
 
     #[test]

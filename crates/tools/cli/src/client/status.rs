@@ -190,6 +190,7 @@ pub fn describe_split(SplitStatus { phase, from, to, shards }: &SplitStatus) -> 
         SplitPhase::Filling => format!(
             "{ready} new replicas are ready. It switches once they keep up, and each new partition has enough copies and zones"
         ),
+        SplitPhase::Other => "it is in a phase that only a newer program knows".into(),
         SplitPhase::Retiring => "the new ones serve. The old ones' shards are free once each new one has enough copies and zones; if one \
             stays short, start another shard with room".into(),
     };

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join;
-use tidemark_api::{ApiError, Fields, Hit, OpenedReceipt, ReceiptRequest, Stage, Stages};
+use tidemark_api::{ApiError, Fields, Hit, OpenedReceipt, ReceiptRequest, Session, Stage, Stages};
 use tidemark_core::{Commit, CommitStamp, Commits, DocKey, PerIndex, PutStamp, Revision, Timestamp};
 use tidemark_env::Env;
 use tidemark_seals::{LaterRules, Orders};
@@ -253,7 +253,10 @@ impl Gateway {
             verdicts.fill(Some(false));
         }
 
+        let is_of_this_history = |index| is_own && kept_through[index].is_none();
+        let seen = |index| if is_of_this_history(index) { stages[index].commit } else { Commit::ZERO };
         let mut opened = OpenedReceipt {
+            session: Session(Commits::from_fn(seen)),
             request,
             hits: Vec::new(),
             citations: None,
