@@ -12,8 +12,8 @@ use std::{
     io::{self, Write},
     mem::ManuallyDrop,
     os::{
-        fd::{AsFd, FromRawFd, OwnedFd},
-        unix::fs::MetadataExt,
+        fd::{AsFd, AsRawFd, FromRawFd, OwnedFd},
+        unix::fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
     sync::Arc,
@@ -25,9 +25,11 @@ use rustix::{
     fs::{FallocateFlags, fallocate, fstat},
     io::Errno,
 };
+use serde_json::value::RawValue;
 use tidemark_core::short_hash;
+use tidemark_gateway::audit::READ;
 
-use super::log_keeper;
+use super::{log_keeper, log_syncs::Syncs};
 
 /// About two minutes of deletes, if one gateway takes all of a busy cluster's.
 pub const FULL_BYTES: u64 = 64 << 20;
@@ -81,29 +83,22 @@ impl Format {
         }
     }
 
-    /// The same within a caller's span, which has one field.
-    pub fn add_callers_event(
-        self,
-        lines: &mut String,
-        time: &str,
-        (field, name): &(&str, String),
-        message: &str,
-        subject: &str,
-    ) {
+    /// The event of a read, within its caller's span. In JSON the subject's quotes are escaped, so its ids are listed again, as
+    /// a search of the file would look for them.
+    pub fn add_read(self, lines: &mut String, time: &str, (field, name): &(&str, String), subject: &str) {
         let quoted = |text: &str| serde_json::to_string(text).expect("text is plain data");
         match self {
             Self::Text => {
-                lines.extend([time, "  INFO caller{", field, "=", name, "}: audit: ", message]);
+                lines.extend([time, "  INFO caller{", field, "=", name, "}: audit: ", READ]);
                 lines.extend([" subject=", subject, "\n"]);
             }
             Self::Json => {
-                lines.extend([
-                    r#"{"timestamp":""#,
-                    time,
-                    r#"","level":"INFO","fields":{"message":""#,
-                    message,
-                ]);
-                lines.extend([r#"","subject":"#, &quoted(subject), r#"},"target":"audit","span":{""#, field]);
+                let listed = subject.split_once(':').map_or("", |(_, ids)| ids);
+                let ids = serde_json::Deserializer::from_str(listed).into_iter::<&RawValue>().flatten();
+                let ids = Vec::from_iter(ids.map(RawValue::get)).join(",");
+                lines.extend([r#"{"timestamp":""#, time, r#"","level":"INFO","fields":{"message":""#, READ]);
+                lines.extend([r#"","subject":"#, &quoted(subject), r#","ids":["#, &ids]);
+                lines.extend([r#"]},"target":"audit","span":{""#, field]);
                 lines.extend([r#"":"#, &quoted(name), r#","name":"caller"}}"#, "\n"]);
             }
         }
@@ -122,6 +117,7 @@ pub struct LogFile {
     compressing: Option<JoinHandle<()>>,
     /// Only a gateway's files are joined by events.
     gateway: Option<Arc<Gateway>>,
+    pub syncs: Arc<Syncs>,
 }
 
 /// Sends panics and the program's last error to the file too.
@@ -144,12 +140,27 @@ pub fn reserve(log: impl AsFd, size: u64) -> io::Result<()> {
     }
 }
 
+/// Ends a last line that a power cut has torn, so that the next event has a line of its own. A log that can't be read may be torn.
+/// If this fails the node starts anyway: it must start on a full disk, and an import of the log notices the missing event.
+pub fn end_last_line(log: impl AsFd) -> io::Result<()> {
+    let mut log = File::from(log.as_fd().try_clone_to_owned()?);
+    let Some(last) = Some(log.metadata()?).filter(|it| it.is_file()).and_then(|it| it.len().checked_sub(1))
+    else {
+        return Ok(());
+    };
+    let mut byte = [0];
+    let read = File::open(format!("/proc/self/fd/{}", log.as_raw_fd()))
+        .and_then(|it| it.read_exact_at(&mut byte, last));
+    if read.is_ok() && byte == *b"\n" { Ok(()) } else { log.write_all(b"\n") }
+}
+
 /// Returns the file, whose name is durable, with its path behind any links.
 fn open(path: &Path) -> io::Result<(File, PathBuf)> {
     let file = File::options().create(true).append(true).open(path)?;
     if !file.metadata()?.is_file() {
         return Ok((file, path.into()));
     }
+    _ = end_last_line(&file);
     let path = path.canonicalize()?;
     File::open(folder(&path))?.sync_all()?;
     Ok((file, path))
@@ -204,6 +215,7 @@ impl LogFile {
             on_open,
             compressing: None,
             gateway: None,
+            syncs: Arc::default(),
         };
         log.start_compressing();
         Ok(log)
@@ -235,7 +247,7 @@ impl LogFile {
     fn reopen(&mut self) -> io::Result<()> {
         let is_file = self.file.metadata()?.is_file();
         if is_file {
-            self.file.sync_data()?;
+            self.syncs.run(|| self.file.sync_data())?;
         }
         let (file, _) = open(&self.path)?;
         if let Some(gateway @ Gateway { format, .. }) = self.gateway.as_deref().filter(|_| is_file) {
@@ -248,7 +260,7 @@ impl LogFile {
             let writer = format.event(&time, WRITE_FILE, &gateway.in_file(&self.file));
             self.file.write_all(writer.as_bytes())?;
             self.file.write_all(format.event(&time, LEAVE_FILE, &joint).as_bytes())?;
-            self.file.sync_data()?;
+            self.syncs.run(|| self.file.sync_data())?;
         }
         let room = self.full_bytes.saturating_sub(file.metadata()?.len());
         (self.on_open)(&file)?;
@@ -334,5 +346,30 @@ mod tests {
         texts.push(fs::read(path).unwrap());
         assert!(texts.len() > 2 && texts.iter().all(|text| text.ends_with(b"\n")));
         assert_eq!(texts.concat(), lines.concat().as_bytes());
+    }
+
+    #[test]
+    fn a_torn_last_line_is_ended_before_the_next_begins() {
+        for (found, expected) in [("", "next\n"), ("whole\n", "whole\nnext\n"), ("tor", "tor\nnext\n")] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, found).unwrap();
+            LogFile::open(file.path().into(), 100, |_| Ok(())).unwrap().write_all(b"next\n").unwrap();
+            assert_eq!(fs::read_to_string(&file).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn a_search_for_a_quoted_id_finds_its_read_in_either_format() {
+        for format in [Format::Text, Format::Json] {
+            let mut line = String::new();
+            format.add_read(
+                &mut line,
+                "now",
+                &("key", "ann".into()),
+                r#"search at 1.2.3: "a: b" "107252" "\"c""#,
+            );
+            assert!([r#""107252""#, r#""a: b""#, r#""\"c""#].iter().all(|id| line.contains(id)), "{line}");
+            assert!(matches!(format, Format::Text) || line.parse::<serde_json::Value>().is_ok(), "{line}");
+        }
     }
 }

@@ -20,7 +20,7 @@ pub struct LogKeeper {
 struct Waiter {
     since: Instant,
     /// The queue's count before this one's lines.
-    lines_lost: u64,
+    losses: u64,
     kept: oneshot::Sender<()>,
 }
 
@@ -51,10 +51,14 @@ impl LogKeeper {
         loop {
             let count = waiters.lock().len();
             self.queue.await_queued();
-            let synced = sync().inspect_err(|error| tracing::error!(%error, "this log could not be synced"));
-            let lines_lost = self.queue.lines_lost();
+            let synced = self
+                .queue
+                .syncs
+                .run(&sync)
+                .inspect_err(|error| tracing::error!(%error, "this log could not be synced"));
+            let losses = self.queue.losses();
             let mut waiters = waiters.lock();
-            for waiter in waiters.drain(..count).filter(|it| synced.is_ok() && it.lines_lost == lines_lost) {
+            for waiter in waiters.drain(..count).filter(|it| synced.is_ok() && it.losses == losses) {
                 _ = waiter.kept.send(());
             }
             added.wait_while(&mut waiters, |waiters| waiters.is_empty());
@@ -68,9 +72,9 @@ impl Keeper for LogKeeper {
         if waiters.lock().front().is_some_and(|oldest| oldest.since.elapsed() >= KEEPING_TIME) {
             return answer;
         }
-        let lines_lost = self.queue.lines_lost();
+        let losses = self.queue.losses();
         self.queue.queue(log);
-        waiters.lock().push_back(Waiter { since: Instant::now(), lines_lost, kept });
+        waiters.lock().push_back(Waiter { since: Instant::now(), losses, kept });
         added.notify_one();
         answer
     }
@@ -155,5 +159,16 @@ mod tests {
             &LogKeeper::start(LogQueue::start(io::sink(), 8).unwrap(), failing).unwrap(),
             "short\n"
         ));
+    }
+
+    #[test]
+    fn a_line_is_not_kept_if_another_sync_took_its_error() {
+        let (tokens, turnstile) = mpsc::channel();
+        let queue = LogQueue::start(Turnstile(turnstile), 1 << 20).unwrap();
+        let keeper = LogKeeper::start(queue.clone(), || Ok(())).unwrap();
+        let kept = keeper.keep(&mut || (&*queue).write_all(b"line\n").unwrap());
+        queue.syncs.run(|| Err(io::ErrorKind::StorageFull.into())).unwrap_err();
+        (0..2).for_each(|_| tokens.send(()).unwrap());
+        assert!(kept.blocking_recv().is_err() && is_kept(&keeper, "the next line\n"));
     }
 }

@@ -18,6 +18,8 @@ use std::{
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
+use super::log_syncs::Syncs;
+
 /// About a million deletes' audit events. Further lines are dropped and counted.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The output counts as stuck if a line takes longer.
@@ -31,6 +33,7 @@ pub struct LogQueue {
     queued: Condvar,
     written: Condvar,
     max_bytes: usize,
+    pub syncs: Arc<Syncs>,
 }
 
 #[derive(Default)]
@@ -50,8 +53,17 @@ struct State {
 
 impl LogQueue {
     pub fn start(output: impl Write + Send + 'static, max_bytes: usize) -> io::Result<Arc<Self>> {
+        Self::start_sharing(Arc::default(), output, max_bytes)
+    }
+
+    /// For an output that makes syncs of its own.
+    pub fn start_sharing(
+        syncs: Arc<Syncs>,
+        output: impl Write + Send + 'static,
+        max_bytes: usize,
+    ) -> io::Result<Arc<Self>> {
         let (queued, written) = Default::default();
-        let queue = Arc::new(Self { state: Mutex::default(), queued, written, max_bytes });
+        let queue = Arc::new(Self { state: Mutex::default(), queued, written, max_bytes, syncs });
         let writer = queue.clone();
         thread::Builder::new().name("log".into()).spawn(move || writer.write_to(output))?;
         Ok(queue)
@@ -63,8 +75,9 @@ impl LogQueue {
         self.written.wait_while_for(&mut self.state.lock(), is_behind, patience);
     }
 
-    pub fn lines_lost(&self) -> u64 {
-        self.state.lock().lines_lost
+    /// Rises whenever a line may have been lost: dropped, left unread, or written before a sync that failed.
+    pub fn losses(&self) -> u64 {
+        self.state.lock().lines_lost + self.syncs.failures()
     }
 
     /// Waits until every line that is queued now has been written, or lost.

@@ -9,6 +9,7 @@ mod link;
 pub mod log_file;
 mod log_keeper;
 mod log_queue;
+mod log_syncs;
 pub mod node;
 mod read_log;
 pub mod settings;

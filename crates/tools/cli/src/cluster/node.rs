@@ -147,11 +147,14 @@ pub async fn run(args: Args) -> Result<()> {
         Arc::new(log_file::Gateway { run: rand::random(), address: args.address().to_string(), format })
     });
     let log = match &args.log_file {
-        None => LogQueue::start(io::stderr(), MAX_QUEUED_BYTES)?,
+        None => {
+            _ = log_file::end_last_line(io::stderr());
+            LogQueue::start(io::stderr(), MAX_QUEUED_BYTES)?
+        }
         Some(path) => {
             let file = LogFile::open(path.clone(), log_file::FULL_BYTES, log_file::replace_stderr);
             let file = file.with_context(|| format!("cannot write {}", path.display()))?;
-            LogQueue::start(file.of(gateway.clone()), MAX_QUEUED_BYTES)?
+            LogQueue::start_sharing(file.syncs.clone(), file.of(gateway.clone()), MAX_QUEUED_BYTES)?
         }
     };
     start_logging(log.clone(), args.log_json);

@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use tidemark_gateway::audit::{READ, READ_KEEPING_TIME, ReadEvents, ReadKeeper};
+use tidemark_gateway::audit::{READ_KEEPING_TIME, ReadEvents, ReadKeeper};
 use tokio::sync::oneshot;
 
 use super::{log_file::Format, log_queue::LogQueue};
@@ -58,22 +58,22 @@ impl ReadLog {
             state.round_began = Some(began);
             drop(state);
 
-            let lines_lost = queue.lines_lost();
+            let losses = queue.losses();
             let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
             for (place, (ReadEvents { caller, subjects }, _)) in (1..).zip(&round) {
-                subjects.iter().for_each(|it| format.add_callers_event(&mut lines, &time, caller, READ, it));
+                subjects.iter().for_each(|it| format.add_read(&mut lines, &time, caller, it));
                 if lines.len() >= WRITE_BYTES || place == round.len() {
                     _ = queue.write(lines.as_bytes());
                     lines.clear();
                 }
             }
             queue.await_queued();
-            let synced = sync();
+            let synced = queue.syncs.run(&sync);
             if let (Err(error), false) = (&synced, is_failing) {
                 tracing::error!(%error, "this log could not be synced");
             }
             is_failing = synced.is_err();
-            let is_kept = !is_failing && queue.lines_lost() == lines_lost;
+            let is_kept = !is_failing && queue.losses() == losses;
             if round.len() > 1 {
                 busy_until = began + BUSY_FOR;
             }

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use tidemark_core::Timestamp;
-use tidemark_gateway::audit::ABOUT_TO;
+use tidemark_gateway::audit::{ABOUT_TO, READ};
 
 const JSON_START: &str = r#"{"timestamp":"#;
 
@@ -33,9 +33,10 @@ pub fn time_of(line: &str) -> Option<Timestamp> {
     time?.parse().ok()
 }
 
-/// Whether a node's line has the subject of an event in JSON, even if the rest is cut off.
+/// Whether a node's line has the subject of an event in JSON, even if the rest is cut off. A read names no seal, so its doesn't count.
 pub fn has_json_subject(line: &str) -> bool {
-    line.starts_with(JSON_START) && line.contains(r#"","subject":""#)
+    let before = line.split_once(r#"","subject":""#).map(|(before, _)| before);
+    line.starts_with(JSON_START) && before.is_some_and(|it| !it.ends_with(&format!(r#""message":"{READ}"#)))
 }
 
 impl Event {
