@@ -164,7 +164,7 @@ impl StandingOrder {
     }
 
     /// It matches all that this order does.
-    pub(crate) fn hashed_filter(&self) -> Arc<HashedFilter> {
+    pub fn hashed_filter(&self) -> Arc<HashedFilter> {
         let hash = if self.may_be_rounded() { HashedFilter::of_rounded } else { HashedFilter::of };
         Arc::new(hash(&self.order.filter))
     }

@@ -44,7 +44,7 @@ pub struct Archive {
     /// Writes to a folder go here, since the store would make a missing one anew.
     folder: Option<Folder>,
     patience: Duration,
-    /// Until then, a failure more likely means a wrong setting than an outage, and is reported at once.
+    /// For a folder, that is once it has taken a write. Until then, a failure more likely means a wrong setting than an outage, and is reported at once.
     has_answered: Arc<AtomicBool>,
     /// Some stores make a bucket at its first write, so a new backup's bucket need not exist when it is read.
     is_new: bool,
@@ -170,22 +170,26 @@ impl Archive {
         Ok(self.patiently(async || within(time, put()).await).await?)
     }
 
-    /// Waits for a folder that is away.
+    /// Waits for a folder that is away, full or failing.
     async fn write_to_folder(&self, folder: &Folder, name: &str, bytes: Arc<[u8]>) -> Result<()> {
-        let (began, shown) = (Instant::now(), format!("{self}/{name}"));
+        let (began, unwritable) =
+            (Instant::now(), |error| Error::Unwritable(format!("{self}/{name}"), error));
         loop {
-            let (time, file) = (transfer_time(bytes.len() as u64), name.to_owned());
+            // A write that hangs is not made again, since it could still replace a later one's file.
+            let (time, file) = (transfer_time(bytes.len() as u64).max(self.patience), name.to_owned());
             let (folder, bytes) = (folder.clone(), bytes.clone());
             let write = timeout(time, spawn_blocking(move || folder.write(&file, &bytes))).await;
-            let written = write.map_err(io::Error::from).and_then(|ended| ended?);
-            match written {
-                Ok(()) => return Ok(()),
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    return Err(Error::Unwritable(shown, error));
-                }
-                Err(_) if began.elapsed() >= self.patience => return Err(Error::Away(self.to_string())),
-                Err(_) => sleep(RETRY_PAUSE).await,
+            let Err(error) =
+                write.map_err(io::Error::from).and_then(|ended| Ok(ended?)).map_err(unwritable)?
+            else {
+                self.has_answered.store(true, Relaxed);
+                return Ok(());
+            };
+            let is_away = error.kind() == io::ErrorKind::NotFound;
+            if began.elapsed() >= self.patience || !(is_away || self.has_answered.load(Relaxed)) {
+                return Err(if is_away { Error::Away(self.to_string()) } else { unwritable(error) });
             }
+            sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -259,10 +263,10 @@ impl Archive {
             let may_pass = match &outcome {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => false,
                 Err(error) if s3::is_not_implemented(error) => false,
-                Err(_) => !self.is_folder() && self.has_answered.load(Relaxed),
+                Err(_) => self.has_answered.load(Relaxed),
             };
             if !may_pass || failing_since.get_or_insert_with(Instant::now).elapsed() >= self.patience {
-                self.has_answered.store(true, Relaxed);
+                self.has_answered.fetch_or(!self.is_folder(), Relaxed);
                 return outcome;
             }
             sleep(RETRY_PAUSE).await;
@@ -318,5 +322,22 @@ mod tests {
         assert!(archive.read::<String>("large").await.unwrap() == large);
         let stuck = archive.write("small", &"x").await.unwrap_err();
         assert!(stuck.to_string().contains("no answer in 30s"), "{stuck}");
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_has_taken_a_write_may_fail_for_a_while() {
+        let root = tempfile::tempdir().unwrap();
+        let mut archive = Archive::create(root.path().to_str().unwrap(), Duration::from_secs(600)).unwrap();
+        archive.begin_backup("id").unwrap();
+        let obstacle = root.path().join("id/seals");
+        std::fs::create_dir(&obstacle).unwrap();
+        archive.write("id/seals", &1).await.expect_err("at first, a failure is more likely a wrong setting");
+        archive.write("id/other", &1).await.unwrap();
+        let mend = async {
+            sleep(RETRY_PAUSE / 2).await;
+            std::fs::remove_dir(&obstacle).unwrap();
+        };
+        tokio::join!(archive.write("id/seals", &2), mend).0.unwrap();
+        assert_eq!(archive.read::<i32>("id/seals").await.unwrap(), 2);
     }
 }

@@ -381,16 +381,26 @@ fn log_nodes(map: &ClusterMap) -> Vec<Address> {
     map.with_role(Role::Log).map(|node| node.address.clone()).collect()
 }
 
+/// Versions can't tell which of two logs to follow, as after a recovery that was forced by mistake and undone. So it takes the map
+/// of the log that passes its barriers, and goes by versions only while none does.
 async fn keep_map_current(rpc: Rpc, barrier: Barrier, publisher: watch::Sender<Arc<ClusterMap>>) {
     while !publisher.is_closed() {
         sleep(MAP_INTERVAL).await;
         let known = publisher.borrow().clone();
         let log_nodes = log_nodes(&known);
-        for node in &log_nodes {
+        let passed = barrier.pass_now(Instant::now() + GLANCE_TIME).await.ok();
+        let leader = passed.and_then(|it| it.leaders.keyword.clone());
+        for node in leader.iter().chain(&log_nodes) {
+            let is_leader = leader.as_ref() == Some(node);
             if let Ok(map) = fetch_map(&rpc, node).await
-                && map.version > known.version
+                && (is_leader || map.version > known.version)
             {
-                publisher.send_replace(Arc::new(map));
+                publisher.send_if_modified(|it| {
+                    **it != map && {
+                        *it = Arc::new(map);
+                        true
+                    }
+                });
                 break;
             }
         }

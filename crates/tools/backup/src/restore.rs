@@ -79,7 +79,7 @@ impl<'a> Restore<'a> {
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
         let followed = self.unite_last_seals(sealing).await?;
         if has_earlier_rows || followed.seals.orders != self.backup.seals.orders {
-            sealing.test_against_ends().await?;
+            sealing.test_earlier_rows().await?;
         }
         // The old cluster may have been recovered by force meanwhile.
         let is_closed_since = followed.seals.is_of_closed_cluster && !self.seals_missing;

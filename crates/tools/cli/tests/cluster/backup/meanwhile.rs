@@ -128,6 +128,21 @@ async fn a_rule_that_the_old_cluster_takes_meanwhile_seals_the_restored_revision
 }
 
 #[tokio::test]
+async fn a_rule_from_meanwhile_binds_before_any_gateway_has_swept_for_it() {
+    let mut job = Move::prepare().await;
+    job.refile(2, "open").await;
+    for name in ["gateway-1", "gateway-2"] {
+        job.target.node(name).stop().await;
+    }
+    let mut restore = job.restore_until("dense/0/puts-000000").await;
+    Desk::new().run(&job.source, "seal --where docket=old --forever").await.unwrap();
+    job.bucket.open_gate();
+    assert!(restore.wait().await.unwrap().success());
+    job.target.start_stopped().await;
+    assert_eq!(shown(&job.target).await, names([1, 2]));
+}
+
+#[tokio::test]
 async fn a_restore_that_is_killed_while_it_fetches_the_last_seals_can_be_run_again() {
     let job = Move::prepare().await;
     let mut restore = job.restore_until("dense/0/puts-000000").await;
