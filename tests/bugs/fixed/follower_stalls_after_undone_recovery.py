@@ -43,7 +43,7 @@ def case():
     forced.start()
     time.sleep(10)
     run("admin", "adopt", "--join", addresses(true_voters))
-    if cluster.status()["closed"]:
+    if cluster.must("GET", "/v1/status")["closed"]:
         cluster.client("open")
     assert cluster.ready(60), "the cluster did not return"
 

@@ -92,6 +92,10 @@ pub struct DoubtQuery {
     /// Lists what there is to seal of this rule: each filing with the highest `revision` that the rule withholds, also where
     /// a later one is shown.
     pub rule: Option<String>,
+    /// With `rule`, lists what there is to release of it instead. That adds the filings of which it withholds only revisions
+    /// that are yet to come.
+    #[serde(default)]
+    pub whole: bool,
     pub cursor: Option<String>,
 }
 

@@ -9,7 +9,7 @@ pub struct ListDoubts {
     pub view: View,
     /// If given, these are listed instead if they have a doubt that reaches above their deletes, with or without a row.
     pub keys: Option<Vec<DocKey>>,
-    /// If given, those are listed instead of which a rule with this filter's hash hides an unsealed revision, with or without a row.
+    /// If given, those are listed instead that have such a doubt from a rule with this filter's hash.
     pub rule: Option<u64>,
     pub after: Option<DocKey>,
     pub limit: u32,

@@ -149,22 +149,22 @@ impl Client {
 
     /// Every filing that is withheld until an admin decides.
     pub async fn withheld(&self) -> Result<Vec<DoubtedFiling>, Error> {
-        self.doubts(None).await
+        self.doubts("").await
     }
 
     /// Each filing with the highest revision that a rule withholds, also where a later one is shown.
-    pub async fn withheld_by_rule(&self, rule: &str) -> Result<Vec<DoubtedFiling>, Error> {
-        self.doubts(Some(rule)).await
+    /// With `whole`, also those of which it would withhold only revisions that are yet to come.
+    pub async fn withheld_by_rule(&self, rule: &str, whole: bool) -> Result<Vec<DoubtedFiling>, Error> {
+        self.doubts(&format!("?rule={}{}", escaped(rule), if whole { "&whole=true" } else { "" })).await
     }
 
-    async fn doubts(&self, rule: Option<&str>) -> Result<Vec<DoubtedFiling>, Error> {
-        let first = rule.map_or(String::new(), |rule| format!("?rule={}", escaped(rule)));
-        let (mut filings, mut query) = (Vec::new(), first.clone());
+    async fn doubts(&self, first: &str) -> Result<Vec<DoubtedFiling>, Error> {
+        let (mut filings, mut query) = (Vec::new(), first.to_owned());
         loop {
             let page: DoubtPage = self.get(format!("/v1/doubts{query}")).await?;
             filings.extend(page.filings);
             let Some(cursor) = page.cursor else { return Ok(filings) };
-            query = format!("{first}{}cursor={}", if rule.is_some() { '&' } else { '?' }, escaped(&cursor));
+            query = format!("{first}{}cursor={}", if first.is_empty() { '?' } else { '&' }, escaped(&cursor));
         }
     }
 

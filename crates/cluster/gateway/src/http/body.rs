@@ -68,7 +68,7 @@ impl AsRef<[u8]> for Charged {
 
 impl Budget {
     /// Reads a body of up to `limit` bytes, both as it is sent and once it is unpacked.
-    pub async fn read(&self, request: Request, limit: usize) -> Result<Bytes, ApiError> {
+    pub async fn read(&self, request: &mut Request, limit: usize) -> Result<Bytes, ApiError> {
         let is_gzip = match request
             .headers()
             .get(header::CONTENT_ENCODING)
@@ -82,9 +82,9 @@ impl Budget {
         };
         let is_gzip = match is_gzip {
             Ok(is_gzip) => is_gzip,
-            Err(error) => return Err(refuse(request, error).await),
+            Err(error) => return Err(refuse(std::mem::take(request), error).await),
         };
-        let mut chunks = request.into_body().into_data_stream();
+        let mut chunks = std::mem::take(request.body_mut()).into_data_stream();
         let read = self.read_chunks(&mut chunks, is_gzip, limit).await;
         if read.is_err() {
             discard(chunks).await;
@@ -203,8 +203,9 @@ mod tests {
     #[tokio::test]
     async fn gzip_is_unpacked_within_the_limit() {
         let read = async |packed: Vec<u8>| {
-            let request = Request::builder().header("content-encoding", "gzip").body(packed.into()).unwrap();
-            Budget::default().read(request, 1 << 20).await.map_err(|error| error.code)
+            let mut request =
+                Request::builder().header("content-encoding", "gzip").body(packed.into()).unwrap();
+            Budget::default().read(&mut request, 1 << 20).await.map_err(|error| error.code)
         };
         let pack = |bytes: &[u8]| {
             let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
@@ -226,8 +227,12 @@ mod tests {
                     tokio::time::sleep(Duration::from_secs(1)).await;
                     Ok(chunk)
                 });
-            let request = Request::new(Body::from_stream(megabytes(at_once).chain(slowly)));
-            Budget::default().read(request, 64 << 20).await.map(|body| body.len()).map_err(|error| error.code)
+            let mut request = Request::new(Body::from_stream(megabytes(at_once).chain(slowly)));
+            Budget::default()
+                .read(&mut request, 64 << 20)
+                .await
+                .map(|body| body.len())
+                .map_err(|error| error.code)
         };
         assert_eq!(read(0, 10_000).await, Ok(6_000_000));
         assert_eq!(read(32, 100).await, Err(ErrorCode::Unavailable));
@@ -238,7 +243,7 @@ mod tests {
         let budget = Arc::new(Budget::default());
         let read = async |body| {
             budget
-                .read(Request::new(body), 64 << 20)
+                .read(&mut Request::new(body), 64 << 20)
                 .await
                 .map(|bytes| bytes.len())
                 .map_err(|error| error.code)
@@ -247,7 +252,7 @@ mod tests {
             .map(|_| {
                 let (budget, body) =
                     (budget.clone(), Body::from_stream(megabytes(64).chain(stream::pending())));
-                tokio::spawn(async move { budget.read(Request::new(body), 64 << 20).await })
+                tokio::spawn(async move { budget.read(&mut Request::new(body), 64 << 20).await })
             })
             .collect();
         tokio::time::sleep(Duration::from_secs(1)).await;

@@ -112,15 +112,20 @@ impl Service {
     }
 
     pub fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
+        let key = self.check_key(request, roles)?;
+        self.gateway.counters().count_request_of(key.in_metrics());
+        if roles == [Role::Admin] && request.method() == Method::GET {
+            caller(&key).in_scope(|| audit::admin_read(request.uri().path()));
+        }
+        Ok(key)
+    }
+
+    fn check_key(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
         let now = self.gateway.env().now();
         let key =
             self.access.identify(request.headers(), now).inspect_err(|it| self.log_refusal(request, it))?;
         authorize(&key, roles, now)
             .inspect_err(|it| caller(&key).in_scope(|| self.log_refusal(request, it)))?;
-        self.gateway.counters().count_request_of(key.in_metrics());
-        if roles == [Role::Admin] && request.method() == Method::GET {
-            caller(&key).in_scope(|| audit::admin_read(request.uri().path()));
-        }
         Ok(key)
     }
 
@@ -137,7 +142,7 @@ impl Service {
         audit::refusal(&format!("{} {route} from {peer}", request.method()), error, skipped);
     }
 
-    /// Checks the key, and only then keeps any of the body.
+    /// Checks the key before it keeps any of the body. A body can take hours, so the key is checked again after it.
     pub async fn body(&self, request: Request, role: Role) -> Result<(Arc<Key>, Bytes), ApiError> {
         self.body_for(request, &[role]).await
     }
@@ -146,15 +151,16 @@ impl Service {
         self.body_for(request, &[]).await
     }
 
-    async fn body_for(&self, request: Request, roles: &[Role]) -> Result<(Arc<Key>, Bytes), ApiError> {
+    async fn body_for(&self, mut request: Request, roles: &[Role]) -> Result<(Arc<Key>, Bytes), ApiError> {
         let (budget, limit) = match *roles {
             [Role::Write(index)] => (&self.write_bodies[index], MAX_BATCH_BYTES),
             _ => (&self.other_bodies, MAX_QUERY_BYTES),
         };
-        match self.allow(&request, roles) {
-            Ok(key) => Ok((key, budget.read(request, limit).await?)),
-            Err(error) => Err(refuse(request, error).await),
+        if let Err(error) = self.allow(&request, roles) {
+            return Err(refuse(request, error).await);
         }
+        let body = budget.read(&mut request, limit).await?;
+        Ok((self.check_key(&request, roles)?, body))
     }
 
     /// The permit is to be kept until the query is answered.

@@ -39,7 +39,7 @@ pub async fn check(route: &str, request: Request, budget: &Budget) -> Result<Req
         return Ok(request);
     }
     let (head, body) = request.into_parts();
-    let body = budget.read(Request::from_parts(head.clone(), body), MAX_UNREAD_BYTES).await?;
+    let body = budget.read(&mut Request::from_parts(head.clone(), body), MAX_UNREAD_BYTES).await?;
     if !body.is_empty() {
         let NoOptions {} = parse_request(&body)?;
     }

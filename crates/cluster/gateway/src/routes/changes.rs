@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, ChangedDocument, ChangesRequest, ChangesResponse, ErrorCode, Session};
-use tidemark_core::{Commit, DocKey, Index, Timestamp};
+use tidemark_core::{Commit, Commits, DocKey, Index, Timestamp};
 use tidemark_wire::shard::{ListChanges, Scope};
 
 use super::{reading::Reading, search::is_own_commit, shown::Shown};
@@ -69,7 +69,8 @@ async fn page(
     let cursors = Cursors::new(cluster, &("changes", request.since));
     let (start, after) =
         request.cursor.map(|cursor| cursors.read::<(Start, DocKey)>(&cursor)).transpose()?.unzip();
-    let seen = reader.pass_within(READ_TIMEOUT).await?;
+    let keyword = start.map_or(request.since, |start| start.through);
+    let seen = reader.pass_to_judge(Commits { keyword, ..Commits::default() }, READ_TIMEOUT).await?;
     let numbering = &seen.terms.numbering;
     let is_own = |commit| {
         commit <= numbering.outer(Index::Keyword, seen.commits().keyword)

@@ -159,7 +159,7 @@ async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<H
 /// A hold outlasts a closure, so it must not be on a commit from one. That is known once a barrier has reached the
 /// commit and still finds the cluster open. A closure that begins after that has only later commits.
 async fn check_open_through(views: &Views, before: &Seen, at: Commits) -> Result<(), ApiError> {
-    if before.commits().keyword >= at.keyword {
+    if before.has_terms_through(at.keyword) {
         return Ok(());
     }
     let seen = views.pass_within(SUBMIT_TIMEOUT).await?;
@@ -167,7 +167,7 @@ async fn check_open_through(views: &Views, before: &Seen, at: Commits) -> Result
         return Err(unavailable("the cluster was closed while the hold was being placed; try again"));
     }
     seen.check_exists(at, Commits::default())?;
-    match seen.commits().keyword >= at.keyword {
+    match seen.has_terms_through(at.keyword) {
         true => Ok(()),
         false => Err(unavailable("the keyword commit to be held is still being saved; try again")),
     }

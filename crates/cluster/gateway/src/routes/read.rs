@@ -19,7 +19,7 @@ use crate::{
     ranking::Cursors,
     services::Services,
     staleness::Judged,
-    view::{READ_TIMEOUT, Reader, Wanted, session_after, stored_fields},
+    view::{LAG_PATIENCE, READ_TIMEOUT, Reader, Wanted, session_after, stored_fields},
 };
 
 const MISSING_PAGE: usize = 1000;
@@ -142,13 +142,19 @@ async fn read(
     let mut wanted = Wanted { max_staleness_ms: request.max_staleness_ms, ..Wanted::within(READ_TIMEOUT) };
     (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
     // The keyword index has the releases of withheld vectors. A read that names its commit must see every confirmed one.
-    let released = async || match request.at {
-        Some(_) if index != Index::Keyword => Ok(reader.acknowledged().await?.keyword.max(session.keyword)),
-        _ => Ok::<_, ApiError>(session.keyword),
+    let with_releases = async |mut wanted: Wanted| {
+        wanted.session.keyword = session.keyword;
+        if request.at.is_some() && index != Index::Keyword {
+            let keyword = reader.acknowledged().await?.keyword;
+            wanted.deadline +=
+                reader.outwait_lag(Commits { keyword, ..Commits::default() }, LAG_PATIENCE).await;
+            wanted.session.keyword = keyword.max(session.keyword);
+        }
+        Ok::<_, ApiError>(wanted)
     };
     if reader.caller.is_analyst() {
         // Waiting only after meeting a withheld filing would show that there is one.
-        wanted.session.keyword = released().await?;
+        wanted = with_releases(wanted).await?;
     }
     let keys: &Vec<_> = &request.ids.iter().map(|id| DocKey::of(id)).collect();
 
@@ -179,9 +185,9 @@ async fn read(
     };
     let (mut stamp, mut judged, mut held) = read_as(wanted).await?;
     if !reader.caller.is_analyst() && held.iter().any(|it| it.is_withheld) {
-        let released = released().await?;
-        if std::mem::replace(&mut wanted.session.keyword, released) < released {
-            (stamp, judged, held) = read_as(wanted).await?;
+        let later = with_releases(wanted).await?;
+        if wanted.session.keyword < later.session.keyword {
+            (stamp, judged, held) = read_as(later).await?;
         }
     }
     let documents = request.ids.into_iter().zip(held).map(|(id, held)| held_document(index, id, held));

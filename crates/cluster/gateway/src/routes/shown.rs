@@ -46,17 +46,18 @@ fn age(stages: &mut Stages, limit_ms: Option<u64>, waited: Duration) -> Result<u
     Ok(stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max))
 }
 
-impl Shown for Citable<SearchResponse> {
+/// With the filings of `like` and `cites`, whose words and citations its hits give away.
+impl Shown for Citable<(SearchResponse, Vec<String>)> {
     fn head(&self) -> String {
-        head("search", self.answer.at())
+        head("search", self.answer.0.at())
     }
 
     fn ids(&self) -> impl Iterator<Item = &str> {
-        ids_of(&self.answer.hits)
+        self.answer.1.iter().map(String::as_str).chain(ids_of(&self.answer.0.hits))
     }
 
     fn age(&mut self, waited: Duration) -> Result<(), ApiError> {
-        self.answer.staleness_ms = age(&mut self.answer.stages, self.max_staleness_ms, waited)?;
+        self.answer.0.staleness_ms = age(&mut self.answer.0.stages, self.max_staleness_ms, waited)?;
         Ok(())
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     caller::Caller,
     error::from_log,
     gateway::Gateway,
+    keys::Role,
     ranking::{Cursors, checked_filter},
     routes::reading::Reading,
     services::Services,
@@ -74,9 +75,9 @@ impl Gateway {
             Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
             None => (services.views.acknowledged().await?.keyword, None),
         };
-        // A seal's dry run must find a filing that an admin may yet release.
-        let doubted =
-            if past_revisions && !reader.caller.is_analyst() { Doubted::Listed } else { Doubted::Hidden };
+        // A seal's dry run must find a filing that an admin may yet release. Nobody else may learn of one.
+        let may_seal = reader.caller.key().has_any(&[Role::Write(Index::Keyword)]);
+        let doubted = if past_revisions && may_seal { Doubted::Listed } else { Doubted::Hidden };
         let Page { at, found, last } = match services
             .list(Listing { filter, past_revisions, in_doubt, doubted, least, reader: Some(reader) }, after)
             .await

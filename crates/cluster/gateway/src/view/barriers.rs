@@ -45,8 +45,8 @@ pub struct Seen {
     pub terms: ReadTerms,
     /// See [`ReadTerms::last_before_walls`].
     pub last_before_walls: Commits,
-    /// The keyword commit that `terms` are as of. An earlier wave may have seen a later one.
-    terms_at: Commit,
+    /// The commits that `terms` are as of. An earlier wave may have seen later ones.
+    terms_at: Commits,
     /// See [`Passed::whole_by_clock`].
     pub whole_by_clock: Option<WholeThrough>,
     pub waivers: PerIndex<Option<Waiver>>,
@@ -71,7 +71,14 @@ impl Seen {
 
     /// Whether `terms` has every change up to this keyword commit. They can be older than `newest`.
     pub fn has_terms_through(&self, keyword: Commit) -> bool {
-        self.terms_at >= keyword
+        self.terms_at.keyword >= keyword
+    }
+
+    /// Whether it shows if each of these numbers, as clients count, is a commit of this history. A shard can serve a commit that
+    /// only the leader has applied, and a barrier that misses the leader then has only a ceiling over it.
+    pub fn can_judge(&self, named: Commits) -> bool {
+        let [known, ceiling] = [self.terms_at, self.ceiling].map(|it| self.terms.numbering.outer_commits(it));
+        named.iter().all(|(index, &commit)| commit <= known[index] || commit > ceiling[index])
     }
 
     /// Refuses a request that names a commit which the log has lost.
@@ -156,7 +163,7 @@ impl Barriers {
             newest,
             terms: passed.terms.clone(),
             last_before_walls: passed.last_before_walls,
-            terms_at: stamps.keyword.commit,
+            terms_at: stamps.map(|stamp| stamp.commit),
             whole_by_clock,
             leaders: passed.leaders.clone(),
             waivers: memory.history.waivers(),
@@ -308,5 +315,16 @@ mod tests {
             let roles = seen.has_terms_through(RENAMED_AT).then(|| seen.terms.ranking.roles_at(RENAMED_AT));
             assert_eq!(roles.map(|roles| &*roles.title), title, "wave {wave}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_barrier_that_misses_the_leader_cannot_judge_the_commits_up_to_its_ceiling() {
+        let env = Testbed::new(1).env("gateway:1");
+        let barriers = Barriers::new(env.clone(), Barrier::start(Rpc::new(env), Vec::new()));
+        barriers.note_passed(1, &passed(Commit(3)));
+        let can_judge = |dense| {
+            barriers.seen().unwrap().can_judge(Commits { dense: Commit(dense), ..Commits::default() })
+        };
+        assert_eq!([3, 4, 5, 6].map(can_judge), [true, false, false, true]);
     }
 }

@@ -16,4 +16,4 @@ pub use documents::stored_fields;
 pub use pin::{Failure, Pin};
 pub use reader::Reader;
 pub use views::Views;
-pub use wanted::{READ_TIMEOUT, Wanted, session_after};
+pub use wanted::{LAG_PATIENCE, READ_TIMEOUT, Wanted, session_after};

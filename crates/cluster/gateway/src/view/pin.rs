@@ -49,7 +49,7 @@ pub struct Pin<'a> {
     early_holds: &'a EarlyHolds,
     pub content: &'a ContentRoom,
     /// None, for the cluster's own work.
-    caller: Option<&'a Caller>,
+    pub(super) caller: Option<&'a Caller>,
     pub wanted: &'a Wanted,
     pub at: Commits,
     /// The keyword commit that a fresh search would pin, or the pin's own if that is later.

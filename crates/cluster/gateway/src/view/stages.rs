@@ -8,6 +8,7 @@ use tidemark_wire::shard::GapsWanted;
 
 use super::pin::{Failure, Pin};
 use crate::{
+    audit::{self, ReadEvents},
     error::unavailable,
     staleness::{Evidence, Judge, Verdict},
 };
@@ -36,7 +37,13 @@ impl Pin<'_> {
             Verdict::Wait => Err(Failure::Wait),
             Verdict::TooStale(index, stages) => {
                 let evidence = confirmed.as_ref().unwrap_or(evidence);
-                Err(Failure::Final(self.judge(evidence, |judge| judge.refusal(index, stages))))
+                let refusal = self.judge(evidence, |judge| judge.refusal(index, stages));
+                let missing = evidence.counted_gap(index).and_then(|gap| gap.id.as_deref());
+                if let (Some(keeper), Some(caller), Some(id)) = (audit::read_keeper(), self.caller, missing) {
+                    let head = format!("refusal at {}", self.at);
+                    Box::pin(ReadEvents::new(caller.key(), &head, [id].into_iter()).keep(keeper)).await?;
+                }
+                Err(Failure::Final(refusal))
             }
             Verdict::Unknown(index) => Err(unavailable(format!(
                 "this gateway has not yet seen the {index} index commit, so its staleness is unknown; try again, \

@@ -184,6 +184,19 @@ impl Views {
         }
     }
 
+    /// For a call that needs the newest commits and has no `timeout_ms`. Each repeat of it would need newer ones, so under a
+    /// steady lag it must wait the lag out. An outage ends the wait at once. Returns how long it took.
+    pub async fn outwait_lag(&self, commits: Commits, patience: Duration) -> Duration {
+        let since = Instant::now();
+        loop {
+            let survey = &self.waves.next().await.survey;
+            let lags = survey.complete && !survey.watermark.reaches(&commits);
+            if !lags || !watch_pause(since, since + patience).await {
+                return since.elapsed();
+            }
+        }
+    }
+
     pub fn note_answered(&self, commits: Commits) {
         let mut answered = self.answered.lock();
         if !answered.0.reaches(&commits) {
@@ -202,6 +215,21 @@ impl Views {
         let deadline = Instant::now() + patience;
         let wave = timeout(patience, self.waves.next()).await.map_err(|_| self.barriers.no_barrier())?;
         self.barriers.pass(wave.number, deadline).await
+    }
+
+    /// Passes barriers until one [can judge](Seen::can_judge) the commits that a client names.
+    pub async fn pass_to_judge(&self, named: Commits, patience: Duration) -> Result<Arc<Seen>, ApiError> {
+        let since = Instant::now();
+        loop {
+            let seen = self.pass_within(patience.saturating_sub(since.elapsed())).await?;
+            if seen.can_judge(named) {
+                return Ok(seen);
+            } else if !watch_pause(since, since + patience).await {
+                return Err(unavailable(
+                    "the log has yet to confirm the commits that the request names; try again",
+                ));
+            }
+        }
     }
 
     /// Commits at or after every write that has been acknowledged.

@@ -10,6 +10,8 @@ use crate::error::unavailable;
 
 /// For calls that take no `timeout_ms`, and may move many megabytes.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// The lag that such a call [waits out](super::Views::outwait_lag) first. The commands give a call 70 s.
+pub const LAG_PATIENCE: Duration = Duration::from_secs(62);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Wanted {

@@ -39,13 +39,9 @@ impl Store {
                 let (view, sealed) = (&reader.view, document.sealed(&reader.view.seals));
                 let is_listed = match (&request.keys, request.rule) {
                     (Some(_), _) => document.doubted(view) > sealed,
-                    (None, Some(rule)) => {
-                        let held = document.kept(view).values().flatten().map(|it| it.revision()).max();
-                        document.doubts_above(view, sealed).any(|(_, it)| {
-                            it.last_hidden(held.unwrap_or_default()) > sealed
-                                && it.rule_and_extent().is_some_and(|(its, _)| its == rule)
-                        })
-                    }
+                    (None, Some(rule)) => document
+                        .doubts_above(view, sealed)
+                        .any(|(_, it)| it.rule_and_extent().is_some_and(|(its, _)| its == rule)),
                     (None, None) => document.awaits_admin(view),
                 };
                 if document.key == key && is_listed {

@@ -11,7 +11,7 @@ use tidemark_client::{
 use tidemark_seals::RuleId;
 
 use super::{
-    listed::{self, Listing, ListingFile},
+    listed::SeenFiles,
     output::{Format, confirm, count, note, or_dash, table},
     seal::patiently,
 };
@@ -29,7 +29,7 @@ pub(super) const WHOLE: &str =
 pub struct Settle {
     #[arg(value_name = "ID", group = "filings")]
     ids: Vec<String>,
-    /// Every filing that this rule withholds. With --sealed, also the drafts of those that are shown. With --public, none that is
+    /// Every filing that this rule withholds. With --sealed or --whole, also the drafts of those that are shown. With --public, none that is
     /// withheld for another cause too
     #[arg(long, group = "filings")]
     rule: Option<String>,
@@ -51,13 +51,9 @@ pub struct Settle {
 }
 
 impl Settle {
-    /// An admin who names a filing that the listing lacks has heard of it in another way. No listing has the drafts of
-    /// a filing that is shown.
-    fn has_changed(&self, filing: &DoubtedFiling, listed: &Listing) -> bool {
-        match listed.get(&filing.key) {
-            Some(digest) => *digest != filing.digest,
-            None => self.ids.is_empty() && !filing.only_drafts && !listed.is_empty(),
-        }
+    /// As it is when `--sealed` is repeated, with nothing new to seal.
+    fn has_no_effect_on(&self, filing: &DoubtedFiling) -> bool {
+        self.sealed && filing.revision.is_none()
     }
 
     /// Whether a release from the rule shows nothing that another cause withholds.
@@ -126,17 +122,18 @@ fn some(names: &[String]) -> String {
 
 pub async fn list(client: &Client, format: &Format) -> Result<()> {
     let filings = patiently(async || client.withheld().await).await?;
-    ListingFile::of_cluster(client).await?.keep(&listed::of(&filings));
+    SeenFiles::of_cluster(client).await?.keep_listing(&filings);
     format.print(&DoubtPage { filings, cursor: None }, |page| describe(&page.filings))
 }
 
 pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()> {
     let (finding, decision) = args.decision();
-    let file = ListingFile::of_cluster(client).await.context("nothing was settled")?;
-    let mut listed = file.read().context("nothing was settled")?;
+    let files = SeenFiles::of_cluster(client).await.context("nothing was settled")?;
+    let seen = files.read().context("nothing was settled")?;
+    let command = format!("{decision} {}", args.rule.as_deref().unwrap_or_default());
     let mut report = Report::default();
     let mut filings = chosen(client, &args, &mut report).await.context("nothing was settled")?;
-    let unseen = filings.extract_if(.., |filing| args.has_changed(filing, &listed));
+    let unseen = filings.extract_if(.., |it| seen.has_changed(it, &command) && !args.has_no_effect_on(it));
     report.changed.extend(unseen.map(|filing| name(&filing)));
     if args.ids.is_empty() && !filings.is_empty() && !args.yes {
         note(rows(&filings));
@@ -148,6 +145,7 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
             bail!("nothing was settled");
         }
     }
+    files.keep_decision(seen, &command, &filings);
     for part in filings.chunks(SettleRequest::MAX_LOOKS) {
         let looks = part.iter().map(|it| it.look.clone()).collect();
         let request = SettleRequest { finding, whole: args.whole, looks };
@@ -160,13 +158,8 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
                 report.changed.push(name(filing));
             } else {
                 report.settled.push(name(filing));
-                listed.remove(&filing.key);
             }
         }
-    }
-    // Otherwise the listing stays, so that the same command fails again.
-    if report.changed.is_empty() {
-        file.keep(&listed);
     }
     format.print(&report, |it| it.describe(decision))?;
     report.check()
@@ -176,7 +169,9 @@ async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<V
     let needs_all = args.ids.is_empty() || args.ids.iter().any(|id| id.starts_with("key:"));
     let mut all = match &args.rule {
         Some(rule) if rule.parse::<RuleId>().is_err() => Vec::new(),
-        Some(rule) if args.sealed => patiently(async || client.withheld_by_rule(rule).await).await?,
+        Some(rule) if args.sealed || args.whole => {
+            patiently(async || client.withheld_by_rule(rule, args.whole).await).await?
+        }
         _ if needs_all => patiently(async || client.withheld().await).await?,
         _ => Vec::new(),
     };

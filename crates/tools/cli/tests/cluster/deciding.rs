@@ -310,3 +310,69 @@ async fn an_old_seal_is_listed_and_withholds_until_it_is_lifted() {
     desk.run(&cluster, &format!("seals settle --rule {id} --public --whole")).await.unwrap();
     assert_eq!(shown(&cluster).await, names(0..4));
 }
+
+#[tokio::test]
+async fn a_decision_that_is_repeated_covers_no_later_text() {
+    for is_listed in [true, false] {
+        let (cluster, desk) = start().await;
+        make_rule(&cluster, "sealed", "--forever").await;
+        cluster.load(&[0, 1].map(|rank| in_docket(rank, 1, "sealed"))).await;
+        if is_listed {
+            desk.run(&cluster, "seals withheld").await.unwrap();
+        }
+        let jobs =
+            [format!("seals settle {} --public", name(0)), format!("seals settle {} --sealed", name(1))];
+        for job in [&jobs[0], &jobs[1], &jobs[1]] {
+            desk.run(&cluster, job).await.unwrap();
+        }
+        cluster.load(&[0, 1].map(|rank| in_docket(rank, 2, "sealed"))).await;
+        for job in &jobs {
+            assert_says(&desk.run(&cluster, job).await.unwrap_err(), &["changed meanwhile"]);
+        }
+        assert_eq!((shown(&cluster).await, deleted(&cluster, 0..2).await), (names([]), json!([null, 1])));
+        desk.run(&cluster, "seals withheld").await.unwrap();
+        desk.run(&cluster, &jobs[0]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_empty_listing_covers_no_filing() {
+    let (cluster, desk) = start().await;
+    let rule = make_rule(&cluster, "sealed", "--forever").await;
+    desk.run(&cluster, "seals withheld").await.unwrap();
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    for filings in [name(0), "--all".into(), format!("--rule {rule}")] {
+        let refusal =
+            desk.run(&cluster, &format!("seals settle {filings} --public --yes")).await.unwrap_err();
+        assert_says(&refusal, &["changed meanwhile"]);
+    }
+    assert_eq!(withheld(&cluster).await, [0]);
+}
+
+#[tokio::test]
+async fn a_whole_release_of_a_rule_ends_what_it_would_withhold_later() {
+    let (cluster, desk) = start().await;
+    let rule = make_rule(&cluster, "sealed", "--forever").await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    cluster.write("keyword", deletes([0], 1)).await;
+    lift(&cluster, &rule).await;
+    desk.run(&cluster, &format!("seals settle --rule {rule} --public --whole")).await.unwrap();
+    cluster.load(&[in_docket(0, 2, "sealed")]).await;
+    assert_eq!(shown(&cluster).await, names([0]));
+}
+
+#[tokio::test]
+async fn a_steady_lag_stops_no_listing_decision_export_or_held_read() {
+    let (mut cluster, desk) = start().await;
+    make_rule(&cluster, "sealed", "--forever").await;
+    let session = cluster.load(&[in_docket(0, 1, "sealed"), in_docket(1, 1, "open")]).await;
+    let hold = cluster.post("/v1/holds", json!({"ttl_seconds": 600, "session": session})).await.unwrap();
+    cluster.node("shard-1").stop().await;
+    cluster.node("shard-1").arguments.push("--apply-delay=keyword=7s".into());
+    cluster.start_stopped().await;
+    let read = json!({"ids": names([0]), "at": hold["at"]["dense"]});
+    let (read, exported) =
+        tokio::join!(cluster.read("dense", read), desk.run(&cluster, "seals export seals.jsonl"));
+    assert!(read["documents"][0]["veiled"] == true && exported.is_ok(), "{read} {exported:?}");
+    settle(&cluster, &[0], "--sealed").await.unwrap();
+}

@@ -1,20 +1,23 @@
 //! What each kind of API key gets to see, and replacing the cluster key.
 
-use std::time::Instant;
+use std::{path::Path, time::Instant};
 
 use serde_json::{Value, json};
 use tidemark_client::{Client, ClientOptions};
+use tidemark_core::Index;
 use tidemark_gateway::keys::{self, Role};
 use tidemark_rpc::ClusterKey;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
-use crate::harness::*;
+use crate::{analyst::Desk, deciding::make_rule, harness::*, seals::in_docket};
 
 #[tokio::test]
 async fn to_a_key_that_may_only_search_a_sealed_id_reads_like_an_unknown_one() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("keys.json");
-    let secrets =
-        [Role::Search, Role::Admin].map(|role| keys::create(&path, &role.to_string(), &[role]).unwrap());
     let mut cluster = Cluster::start().await;
     cluster.load(&ranked(0..4)).await;
     cluster.write("keyword", deletes([0], 1)).await;
@@ -22,16 +25,7 @@ async fn to_a_key_that_may_only_search_a_sealed_id_reads_like_an_unknown_one() {
     let redacted = json!({"op": "put", "id": name(2), "revision": 2, "text": "redacted"});
     let session = cluster.write("keyword", json!([deletes([2], 1)[0], redacted])).await["session"].take();
 
-    let gateway = cluster.node("gateway-2");
-    gateway.kill().await;
-    gateway.arguments.push(format!("--api-keys={}", path.display()));
-    gateway.start().unwrap();
-    let url = gateway.url().unwrap();
-    let [analyst, admin] = secrets.map(|key| Gateway {
-        client: Client::new(&ClientOptions { key: Some(key), ..ClientOptions::new([&url]) }).unwrap(),
-        url: url.clone(),
-    });
-    admin.client.wait_until_ready(PATIENCE).await.unwrap();
+    let [(_, analyst), (_, admin)] = with_keys(&mut cluster, &path, [&[Role::Search], &[Role::Admin]]).await;
     let seen = async |gateway: &Gateway, index, ranks: &[usize]| -> Value {
         let read = gateway.read(index, json!({"ids": names(ranks.to_vec()), "session": session})).await;
         read["documents"]
@@ -105,4 +99,61 @@ async fn the_cluster_key_is_replaced_while_searches_and_writes_go_on() {
         assert_eq!(ids(&cluster.search(json!({"session": session})).await), names(0..3 + step));
     }
     assert_eq!(pids(&cluster), started);
+}
+
+/// Starts the second gateway again with a key for each list of roles, named by its place.
+async fn with_keys<const N: usize>(
+    cluster: &mut Cluster,
+    file: &Path,
+    roles: [&[Role]; N],
+) -> [(String, Gateway); N] {
+    let secrets: [_; N] =
+        std::array::from_fn(|place| keys::create(file, &format!("key-{place}"), roles[place]).unwrap());
+    let gateway = cluster.node("gateway-2");
+    gateway.kill().await;
+    gateway.arguments.push(format!("--api-keys={}", file.display()));
+    gateway.start().unwrap();
+    let url = gateway.url().unwrap();
+    cluster.gateways[1].client.wait_until_ready(PATIENCE).await.unwrap();
+    secrets.map(|key| {
+        let client =
+            Client::new(&ClientOptions { key: Some(key.clone()), ..ClientOptions::new([&url]) }).unwrap();
+        (key, Gateway { client, url: url.clone() })
+    })
+}
+
+#[tokio::test]
+async fn only_a_key_that_may_make_rules_lists_withheld_filings() {
+    let (mut cluster, desk) = (Cluster::start().await, Desk::new());
+    make_rule(&cluster, "sealed", "--forever").await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    let writer = |index| [Role::Search, Role::Write(index)];
+    let roles = [&writer(Index::Dense)[..], &writer(Index::Keyword)];
+    let holders = with_keys(&mut cluster, &desk.path().join("keys.json"), roles).await;
+    for ((_, gateway), count) in holders.iter().zip([0, 1]) {
+        let request = json!({"filter": {"docket": "sealed"}, "past_revisions": true});
+        let listed = gateway.post("/v1/indexes/keyword/list", request).await.unwrap();
+        assert_eq!(listed["documents"].as_array().unwrap().len(), count);
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_is_revoked_while_its_body_arrives_gets_no_answer() {
+    let (mut cluster, desk) = (Cluster::start().await, Desk::new());
+    let roles = [&[Role::Search][..], &[Role::Admin]];
+    let [(secret, analyst), _] = with_keys(&mut cluster, &desk.path().join("keys.json"), roles).await;
+    let mut link = TcpStream::connect(analyst.url.trim_start_matches("http://")).await.unwrap();
+    // Each megabyte lets the body pause for longer.
+    let (begun, rest) = (" ".repeat(7 << 20), r#"{"text": "immunity"}"#);
+    let length = begun.len() + rest.len();
+    let head = format!(
+        "POST /v1/search HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {secret}\r\nContent-Length: {length}\r\n\r\n"
+    );
+    link.write_all((head + &begun).as_bytes()).await.unwrap();
+    desk.run(&cluster, "key revoke keys.json --name key-0").await.unwrap();
+    eventually("the key is refused", async || analyst.get("/v1/status").await.err()).await;
+    link.write_all(rest.as_bytes()).await.unwrap();
+    let mut status = [0; 12];
+    link.read_exact(&mut status).await.unwrap();
+    assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 401"));
 }

@@ -101,6 +101,17 @@ async fn a_cluster_of_0_6_0_and_its_files_open_whole() {
     cluster.start_stopped().await;
     assert_eq!(level(&cluster).await, Level::L7.number());
     stored.assert_whole("at level 7", &cluster).await;
+    // The restore below is to read what 0.6.0 wrote.
+    assert!(
+        Command::new("cp")
+            .current_dir(&stored.root)
+            .args(["-r", "backup", "followed"])
+            .status()
+            .await
+            .unwrap()
+            .success()
+    );
+    stored.run(&["backup", "follow", "followed", "--once", "--join", &cluster.local.layout.seeds()]).await;
     stored.run(&["admin", "upgrade", "finish", "--join", &cluster.local.layout.seeds()]).await;
     let has_risen = async || (level(&cluster).await == Level::NEWEST.number()).then_some(());
     eventually("the status has the new level", has_risen).await;

@@ -14,7 +14,7 @@ use crate::{
     ranking::Cursors,
     routes::closure::described,
     services::Services,
-    view::{READ_TIMEOUT, Wanted},
+    view::{LAG_PATIENCE, READ_TIMEOUT, Wanted},
 };
 
 /// The documents that one page looks at. Each page is a pass over a partition's table, and about 10 MB of JSON at most.
@@ -130,8 +130,10 @@ async fn add_filings(
     page: &mut Page,
 ) -> Result<Option<Position>, ApiError> {
     let seen = services.views.pass_within(READ_TIMEOUT).await?;
-    let mut wanted = Wanted::within(READ_TIMEOUT);
-    wanted.session[index] = least[index].max(seen.newest[index].commit);
+    let mut session = Commits::default();
+    session[index] = least[index].max(seen.newest[index].commit);
+    services.views.outwait_lag(session, LAG_PATIENCE).await;
+    let wanted = Wanted { session, ..Wanted::within(READ_TIMEOUT) };
     let listed = services.views.pinned(&wanted, |pin| async move {
         let (partition, slots) = pin.partition_with(slot);
         Ok((slots, pin.ask(partition, &Inventory { index, at: pin.at[index], after, limit: PAGE }).await?))

@@ -73,6 +73,7 @@ impl Gateway {
         let search = |reader| async move {
             // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
             let (era, max_staleness_ms) = (views.era(), request.max_staleness_ms);
+            let sources = Vec::from_iter(request.like.iter().chain(&request.cites).cloned());
             let warning = since::check(views, &mut request).await?;
             let deadline = Instant::now() + check_timeout(&request)?;
             let search = |request| {
@@ -80,9 +81,9 @@ impl Gateway {
             };
             let mut answer = views.numbered(request, search).await?;
             answer.warnings.extend(warning);
-            Ok(Citable { answer, era, max_staleness_ms })
+            Ok(Citable { answer: (answer, sources), era, max_staleness_ms })
         };
-        let Citable { answer, era, .. } = self.reading(caller, Reading::Filings, search).await?;
+        let Citable { answer: (answer, _), era, .. } = self.reading(caller, Reading::Filings, search).await?;
         match issuer {
             Some(issuer) => Box::pin(issuer.issue(self.env(), answer, era)).await,
             None => Ok(answer),

@@ -14,8 +14,7 @@ pub async fn check(views: &Views, request: &mut SearchRequest) -> Result<Option<
     let Some(Session(since)) = request.since else { return Ok(None) };
     let began = tokio::time::Instant::now();
     let timeout = check_timeout(request)?;
-    // This barrier begins after the answer that gave `since`, so it shows those commits if they exist.
-    let seen = Box::pin(views.pass_within(timeout)).await?;
+    let seen = Box::pin(views.pass_to_judge(since, timeout)).await?;
     request.timeout_ms = Some((timeout.saturating_sub(began.elapsed()).as_millis() as u64).max(1));
 
     let newest = seen.terms.numbering.outer_commits(seen.commits());

@@ -20,8 +20,10 @@ async fn every_answer_that_shows_filings_is_in_the_log_before_it_is_sent() {
         let session = cluster.load(&three()).await;
         let last = || {
             let log = audit_log(&cluster);
-            let line =
-                log.lines().rfind(|line| line.contains("=ann}") || line.contains(r#":"ann""#)).unwrap();
+            let line = log
+                .lines()
+                .rfind(|line| line.contains("=ann}") || line.contains(r#""span":{"key":"ann""#))
+                .unwrap();
             let Ok(event) = line.parse::<Value>() else {
                 return line.split_once("INFO caller{key=ann}: audit: read subject=").unwrap().1.to_owned();
             };
@@ -55,6 +57,16 @@ async fn every_answer_that_shows_filings_is_in_the_log_before_it_is_sent() {
             .await
             .unwrap();
         assert_last("check", r#""stahl""#);
+        for key in ["like", "cites"] {
+            ann.post("/v1/search", json!({key: "stahl", "timeout_ms": 30_000})).await.unwrap();
+            assert!(last().contains(r#": "stahl""#), "{}", last());
+        }
+        let names_it = async || {
+            let refusal = ann.try_search(json!({"max_staleness_ms": 1000})).await.err()?;
+            refusal.error["message"].as_str()?.contains("filing-3").then_some(())
+        };
+        eventually("a refusal names the missing filing", names_it).await;
+        assert_last("refusal", r#""filing-3""#);
         assert!(!audit_log(&cluster).contains("immunity"));
 
         // These events are no seals, and stop no import of the log.
