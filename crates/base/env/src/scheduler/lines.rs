@@ -15,6 +15,8 @@ use tidemark_core::Stake;
 const HEAD_START: Duration = Duration::from_millis(100);
 /// A caller that has used less than the others may have all the cores for this long. It covers the jobs of a few waves.
 const MOST_CREDIT: Duration = Duration::from_millis(25);
+/// One that has used no more of that than a search's first round takes does not lose its place to later callers.
+const FIRST_ROUND: Duration = Duration::from_millis(2);
 /// One that has used more makes up for this much at most, so a long search on an idle node is not held against it.
 const MOST_DEBT: Duration = Duration::from_millis(100);
 /// About how many of the latest jobs make up the expected length of a first turn.
@@ -113,8 +115,9 @@ impl<Job> Lines<Job> {
         self.waiting.get(&stake).map_or_else(rested, |waiting| waiting.had)
     }
 
-    /// The lowest goes first.
+    /// The lowest goes first. Callers that have nearly all their credit rank alike, and so go in order of arrival.
     fn rank(&self, stake: Stake, had: f64, kind: Kind) -> f64 {
+        let had = had.max(self.level - self.all_cores_for(MOST_CREDIT - FIRST_ROUND, stake));
         if kind == Kind::Lookup { had - self.all_cores_for(HEAD_START, stake) } else { had }
     }
 

@@ -604,7 +604,7 @@ mod tests {
             add_rested(&mut machine);
             machine.run(1) == "r"
         });
-        assert!(passed.count() <= 50);
+        assert!(passed.count() <= 20);
     }
 
     #[test]
