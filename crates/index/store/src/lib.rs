@@ -35,6 +35,7 @@ mod retention;
 mod room;
 mod scoped;
 mod segment;
+mod shared_work;
 mod shelf;
 mod stages;
 mod store;

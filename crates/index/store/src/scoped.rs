@@ -2,11 +2,11 @@
 
 use std::ops::Deref;
 
-use tidemark_core::{DocKey, Filter, Index, View};
+use tidemark_core::{DocKey, Filter, Index, Stake, View};
 use tidemark_requests::{
     Count, Counted, Describe, DocumentReply, Facts, Fetch, Fetched, Gather, GatherHits, Gathered,
     GetDocument, List, ListGroups, Listed, ListedGroups, LookUp, LookedUp, Missing, MissingDocument,
-    Passages, Prepare, Prepared, Read, ReadError, ReadPassages, ReadReply, Scope,
+    Passages, Prepare, Prepared, Read, ReadError, ReadPassages, ReadReply, SampleFields, Scope,
 };
 
 use crate::Store;
@@ -15,11 +15,12 @@ use crate::Store;
 pub struct Scoped<'a> {
     store: &'a Store,
     pub(crate) scope: &'a Scope,
+    pub(crate) stake: Stake,
 }
 
 impl Store {
     pub fn within<'a>(&'a self, scope: &'a Scope) -> Scoped<'a> {
-        Scoped { store: self, scope }
+        Scoped { store: self, scope, stake: Stake::CLUSTER }
     }
 
     /// For the cluster's own work.
@@ -29,6 +30,11 @@ impl Store {
 }
 
 impl<'a> Scoped<'a> {
+    /// Says whose share of the memory its reads take.
+    pub fn for_caller(self, stake: Stake) -> Self {
+        Self { stake, ..self }
+    }
+
     /// The way to the reads that know no walls.
     pub fn unless_walled(self) -> Result<&'a Store, ReadError> {
         match self.scope {
@@ -78,6 +84,7 @@ of_the_whole! {
     list_groups(request: &ListGroups, stop: Stop<'_>) -> ListedGroups;
     any_passes(view: View, filter: &Filter, stop: Stop<'_>) -> bool;
     each_passes(view: View, entries: &Filter, stop: Stop<'_>) -> Vec<bool>;
+    sample_fields(request: &SampleFields, stop: Stop<'_>) -> Vec<String>;
     look_up(request: &LookUp, stop: Stop<'_>) -> LookedUp;
     describe(request: &Describe, stop: Stop<'_>) -> Vec<Option<Facts>>;
     read_passages(request: &ReadPassages, stop: Stop<'_>) -> Vec<Option<Passages>>;

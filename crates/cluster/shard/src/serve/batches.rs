@@ -106,7 +106,7 @@ async fn answer<C: ShardCall>(
                 let accepted = checked.into_iter().filter_map(|(place, call)| {
                     let (stake, call) = call.map_err(|refusal| answers.push((place, Err(refusal)))).ok()?;
                     stakes.insert(stake);
-                    Some((place, stake, job(&shard, replica, call, run)))
+                    Some((place, stake, job(&shard, replica, stake, call, run)))
                 });
                 shard.env.schedule_all(&jobs, kind, deadline, Vec::from_iter(accepted));
                 continue;
@@ -172,12 +172,15 @@ async fn checked<C: ShardCall>(
 fn job<C: ShardCall>(
     shard: &Shard,
     replica: &Replica,
+    stake: Stake,
     (call, rules, scope): (C, Level, Scope),
     run: Run<C>,
 ) -> impl FnOnce(&dyn Fn() -> bool) -> Result<Bytes, Refusal> + use<C> {
     let (store, meter) = (replica.store.clone(), shard.meter.clone());
     move |stop| {
-        let reply = rules.apply(|| run(&call, Job { store: store.within(&scope), meter: &meter, stop }))?;
+        let reply = rules.apply(|| {
+            run(&call, Job { store: store.within(&scope).for_caller(stake), meter: &meter, stop })
+        })?;
         Ok(shard::encode(Level::in_force(), &reply))
     }
 }

@@ -14,7 +14,7 @@ use tidemark_text::{CaseName, Likeness, Query};
 
 use super::titles::Titles;
 use crate::{
-    Scoped, Store,
+    Scoped,
     formats::KeywordFormat,
     segment::Segment,
     view::{Halt, Reader, check},
@@ -76,7 +76,7 @@ impl<'a> Lot<'a> {
 }
 
 struct Search<'a> {
-    store: &'a Store,
+    store: &'a Scoped<'a>,
     reader: &'a Reader<'a>,
     request: &'a LookUp,
     stop: &'a dyn Fn() -> bool,
@@ -289,7 +289,7 @@ impl<'a> Search<'a> {
             return Ok(true);
         }
         let text = caption + "\n\n" + &segment.format.text.text(row);
-        let _room = self.store.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)?;
+        let _room = self.store.long_texts.room_for(self.store.stake, &text, self.stop)?;
         Ok(query.try_matches(&text, &mut || check(self.stop))?)
     }
 }

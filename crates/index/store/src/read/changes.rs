@@ -1,44 +1,44 @@
 //! The documents whose texts or fields have changed, whatever the other indexes hold.
+//!
+//! A page goes on from the last one's key in each segment that may have a change, so a whole listing passes over each of
+//! those rows once.
 
-use std::collections::BTreeMap;
-
-use tidemark_core::{Commit, Commits, PerIndex};
 use tidemark_requests::{Changed, ListChanges, ReadError};
 
-use crate::{Store, table::Ordinal, view::check};
-
-/// A few milliseconds of work.
-const DOCUMENTS_BETWEEN_CHECKS: usize = 1 << 14;
+use crate::Store;
 
 impl Store {
     pub fn list_changes(
         &self,
-        request: &ListChanges,
+        &ListChanges { view, since, after, limit }: &ListChanges,
         stop: &dyn Fn() -> bool,
     ) -> Result<Vec<Changed>, ReadError> {
-        self.whole().with_view(request.view, |reader| {
-            let since = Commits { keyword: request.since, dense: Commit::NEVER, token: Commit::NEVER };
-            let (new, mut page) = (reader.new_since(since, stop)?, BTreeMap::new());
-            for (count, ordinal) in new.ones().map(|ordinal| Ordinal(ordinal as u32)).enumerate() {
-                if count % DOCUMENTS_BETWEEN_CHECKS == 0 {
-                    check(stop)?;
-                }
-                let document = self.documents.table.lock(ordinal);
-                let hidden = document.sealed(&reader.view.seals).max(document.doubted(&reader.view));
-                let revisions = PerIndex::from_fn(|index| {
-                    Some(document.held(index, reader.view.at[index])?.revision()).filter(|&it| it > hidden)
-                });
-                if revisions.keyword.is_some() && Some(document.key) > request.after {
-                    page.insert(document.key, (ordinal, revisions));
-                }
-                if page.len() > request.limit as usize {
-                    page.pop_last();
+        self.whole().with_view(view, |reader| {
+            let (table, view) = (&self.documents.table, &reader.view);
+            // A release makes a change of a row of any age.
+            let has_releases = self.documents.last_release() > since;
+            let mut runs = Vec::new();
+            for segment in reader.begun_keyword_segments() {
+                if has_releases || segment.span().last > since {
+                    runs.push((&**segment, segment.rows_by_key(after, stop)?));
                 }
             }
-            let named = page
-                .into_iter()
-                .map(|(key, (ordinal, revisions))| Ok(Changed { key, id: reader.id(ordinal)?, revisions }));
-            named.collect()
+            Ok(reader.first_by_key(&runs, limit as usize, stop, |key, run, row| {
+                let segment = runs[run].0;
+                let ordinal = segment.ordinal(row);
+                let is_written = segment.born(row) > since && segment.written(row) > since;
+                if !is_written && !(has_releases && table.unusual.doubted.contains(ordinal)) {
+                    return None;
+                }
+                let document = table.lock(ordinal);
+                let revisions = document.unsealed(view).map(|version| version.map(|it| it.revision()));
+                let is_changed = is_written || document.was_released_since(since, view);
+                (is_changed && revisions.keyword.is_some()).then(|| Changed {
+                    key,
+                    id: segment.catalog.id(row).into(),
+                    revisions,
+                })
+            })?)
         })
     }
 }

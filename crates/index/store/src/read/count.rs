@@ -22,7 +22,7 @@ use super::{
     collapse::{Collapsed, Shares, each_group, groups_at_most},
 };
 use crate::{
-    Scoped, Store,
+    Scoped,
     formats::KeywordFormat,
     segment::Segment,
     view::{Halt, Reader, check},
@@ -91,7 +91,7 @@ impl Scoped<'_> {
             let selected = reader.select(&request.selection, stop)?;
             let (parts, lot) = (parts(reader, &selected.rows), self.lot());
             let _room =
-                self.room(request.grouping.fields.iter().map(|it| field_bytes(&parts, it, lot)).sum())?;
+                self.room(request.grouping.fields.iter().map(|it| field_bytes(&parts, it, lot)).sum(), stop)?;
             let (mut groups, mut members) = (BTreeSet::new(), 0);
             each_group(&parts, &request.grouping, lot, stop, |_, _, group| {
                 members += 1;
@@ -110,7 +110,7 @@ impl Scoped<'_> {
         self.with_view(request.selection.view, |reader| {
             let selected = reader.select(&request.selection, stop)?;
             let parts = parts(reader, &selected.rows);
-            let _room = self.room_to_order(&parts, request.page.as_ref(), &request.facets)?;
+            let _room = self.room_to_order(&parts, request.page.as_ref(), &request.facets, stop)?;
             let facet = |wanted| facet(&parts, wanted, request.facet_bytes as usize, self.lot(), stop);
             let since = request.selection.since.as_ref();
             let page = request
@@ -120,7 +120,7 @@ impl Scoped<'_> {
                 .map(|order| page_with_groups(reader, &parts, since, &order, self.lot(), stop));
             let (page, groups) = page.transpose()?.unwrap_or_default();
             let facets = request.facets.iter().map(facet).collect::<Result<_, _>>()?;
-            let (total, gaps) = (selected.count() as u64, reader.try_oldest_gaps(request.gaps, stop)?);
+            let (total, gaps) = (selected.count() as u64, reader.oldest_gaps(request.gaps, stop)?);
             Ok(places(&page).map(|page| Counted {
                 total,
                 left_out: selected.left_out,
@@ -133,7 +133,7 @@ impl Scoped<'_> {
     }
 }
 
-impl Store {
+impl Scoped<'_> {
     /// The most values of one field, and the most groups, that a search has at hand.
     pub(super) fn lot(&self) -> usize {
         (self.config.ordering_bytes / LOTS_IN_BUDGET / GROUP_BYTES).max(1)
@@ -144,6 +144,7 @@ impl Store {
         parts: &[Part<'_>],
         page: Option<&PageWanted>,
         facets: &[FacetWanted],
+        stop: &dyn Fn() -> bool,
     ) -> Result<Option<Room<'_>>, Halt> {
         let in_turn = |field| field_bytes(parts, field, self.lot());
         let page = page.map(|page| {
@@ -153,14 +154,15 @@ impl Store {
             });
             in_turn(&page.field) + to_collapse
         });
-        self.room(facets.iter().map(|facet| in_turn(&facet.field)).chain(page).max().unwrap_or(0))
+        self.room(facets.iter().map(|facet| in_turn(&facet.field)).chain(page).max().unwrap_or(0), stop)
     }
 
-    fn room(&self, bytes: usize) -> Result<Option<Room<'_>>, Halt> {
+    fn room(&self, bytes: usize, stop: &dyn Fn() -> bool) -> Result<Option<Room<'_>>, Halt> {
         // However large a search is, it can run while no other large one does, and it leaves room for lesser ones.
         let most = self.config.ordering_bytes;
-        let room = (bytes >= SMALL_BYTES).then(|| self.orderings.take(bytes.min(most / 4 * 3), most));
-        room.transpose().map_err(|_| Halt::Overloaded)
+        let room = (bytes >= SMALL_BYTES)
+            .then(|| self.orderings.take(self.stake, bytes.min(most / 4 * 3), most, stop));
+        room.transpose()
     }
 }
 

@@ -195,7 +195,7 @@ impl Scoped<'_> {
             snippets.citation_field().map(|field| (found.segment.format.text.fields(found.row), field));
         let [citations] = fields.as_ref().map(|(json, field)| values_of(json, [field])).unwrap_or_default();
         let citations = Vec::from_iter(citations.iter().map(AsRef::as_ref));
-        let Some(_room) = self.long_texts.room_for(&text).map_err(|_| Halt::Overloaded)? else {
+        let Some(_room) = self.long_texts.room_for(self.stake, &text, stop)? else {
             return Ok(snippets.of(&text, &citations, &mut || check(stop))?);
         };
         // Its working memory must go with the room, and not stay for the next hit.
@@ -216,7 +216,7 @@ impl Scoped<'_> {
             let document = found.map(|found| (found.fetched(None), found.text()));
             Ok(DocumentReply {
                 stamps: reader.stamps(),
-                gaps: reader.try_oldest_gaps(request.gaps, stop)?,
+                gaps: reader.oldest_gaps(request.gaps, stop)?,
                 document,
             })
         })

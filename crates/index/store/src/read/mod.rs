@@ -14,6 +14,7 @@ mod missing;
 mod passages;
 mod prepare;
 mod rows;
+mod sample;
 mod titles;
 mod upkeep;
 

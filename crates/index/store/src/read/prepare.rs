@@ -41,7 +41,7 @@ impl Scoped<'_> {
                     || reader.token.snapshot.segments.first().is_some_and(is_long),
                 gaps: request
                     .gaps
-                    .map(|wanted| reader.try_oldest_gaps(wanted, stop))
+                    .map(|wanted| reader.oldest_gaps(wanted, stop))
                     .transpose()?
                     .unwrap_or_default(),
             })

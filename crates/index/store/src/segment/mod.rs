@@ -10,6 +10,7 @@ mod commit_list;
 mod corrections;
 mod gone;
 mod identities;
+mod key_order;
 mod locator;
 mod versions;
 mod write;
@@ -30,6 +31,7 @@ pub use commit_list::CommitList;
 use fixedbitset::FixedBitSet;
 pub use gone::{Finds, Gone};
 pub use identities::{Keyed, Keys};
+use key_order::KeyOrder;
 use locator::Locator;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_core::{Commit, PutVersion, record::Put};
@@ -104,6 +106,7 @@ pub struct Segment<F> {
     pub blank_tokens: OnceLock<BlankTokens>,
     lives: Box<[Life]>,
     locator: Locator,
+    key_order: KeyOrder,
     deaths: Mutex<Deaths>,
     /// The rows that are not in `deaths`. It changes only under that lock.
     alive: Alive,
@@ -138,6 +141,7 @@ impl<F: Format> Segment<F> {
             mapped: sections.file().cloned(),
             bytes: sections.size(),
             locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
+            key_order: KeyOrder::default(),
             gone: Gone::default(),
             sample: OnceLock::new(),
             blank_tokens: OnceLock::new(),

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -11,20 +10,20 @@ use tidemark_core::{Index, PerIndex, Timestamp, View, Waiver};
 use tidemark_requests::{Gap, GapsWanted, OldestGaps};
 use tidemark_segment::Stopped;
 
-use super::{Halt, Reader, check};
+use super::{Halt, Reader};
 use crate::{
     gaps::Wanted,
+    shared_work::SharedWork,
     store::with_index,
     table::{Document, Lack, Ordinal},
 };
 
 /// Enough for a few gateways, each a commit or two apart, and for both of a search's rounds.
 const REMEMBERED_VIEWS: usize = 16;
-const WAIT_BETWEEN_CHECKS: Duration = Duration::from_millis(2);
 
 type Question = (View, GapsWanted);
 type Oldest = Arc<PerIndex<BTreeSet<(Timestamp, Ordinal)>>>;
-type Slot = Arc<Mutex<Option<Oldest>>>;
+type Slot = Arc<SharedWork<Option<Oldest>>>;
 
 /// The oldest gaps do not depend on the query, and searches that arrive together share their view.
 #[derive(Default)]
@@ -46,12 +45,7 @@ impl RecentViews {
             recent[0].1.clone()
         });
         drop(recent);
-        let mut answer = loop {
-            match slot.try_lock_for(WAIT_BETWEEN_CHECKS) {
-                Some(answer) => break answer,
-                None => check(stop)?,
-            }
-        };
+        let mut answer = slot.take_turn(stop)?;
         match &*answer {
             Some(known) => Ok(known.clone()),
             // If the view expires meanwhile this may be wrong, but then nobody gets an answer at it again.
@@ -66,7 +60,7 @@ impl Reader<'_> {
         Wanted { table: &self.documents.table, view: self.view, times, lacking, lack, stop }
     }
 
-    pub fn try_oldest_gaps(&self, wanted: GapsWanted, stop: &dyn Fn() -> bool) -> Result<OldestGaps, Halt> {
+    pub fn oldest_gaps(&self, wanted: GapsWanted, stop: &dyn Fn() -> bool) -> Result<OldestGaps, Halt> {
         let count = usize::from(wanted.tolerated) + 1;
         let find = |index| {
             let missing = self.missing_from(index, Lack::AnyRevision, stop);

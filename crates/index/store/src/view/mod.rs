@@ -5,6 +5,7 @@
 //! at the end, and an answer that may have been affected is thrown away.
 
 mod blanks;
+mod by_key;
 mod eligibility;
 mod gone;
 mod lag;

@@ -1,14 +1,14 @@
-//! A search's staleness costs no more with many filings that are missing, withheld or redacted.
+//! A search's staleness and warnings, and a page of changes, cost no more with many filings.
 //!
 //! The store asks whether to stop after every few thousand documents that it looks at. These searches are told to stop at the
 //! first asking, so one that gets an answer has looked at fewer.
 
-use tidemark_core::{Doubt, Index, PerIndex, Revision, Settled, Timestamp, View, Waiver};
+use tidemark_core::{Commit, Doubt, Filter, Index, PerIndex, Revision, Settled, Timestamp, View, Waiver};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{GapsWanted, GetDocument, ReadError};
+use tidemark_requests::{GapsWanted, GetDocument, ListChanges, ReadError, SampleFields};
 use tidemark_store::Store;
 
-use crate::history::{History, Op, compact, key, open, put, restart};
+use crate::history::{Filing, History, Op, compact, key, of_court, open, put, restart};
 
 const MANY: u32 = 5000;
 
@@ -123,4 +123,59 @@ fn the_scan_for_a_held_commit_beside_much_later_ones_heeds_the_deadline() {
     assert!(matches!(oldest(&store, view, None), Err(ReadError::Stopped)));
     let reply = store.get_document(&GetDocument { view, key: None, gaps: GapsWanted::default() }).unwrap();
     assert_eq!(reply.gaps.token.len(), 1, "a stopped search leaves no answer behind");
+}
+
+/// One large segment, in which every third filing has been edited and every fifth deleted, and a small one.
+fn with_a_large_segment() -> (History, Store) {
+    let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+    history.commit_to_all(
+        (0..4 * MANY).map(|it| Op::Put(it, 1, Filing { court: it % 1000, ..Filing::from_seed(0) })),
+    );
+    history.commit(Index::Keyword, (0..4 * MANY).step_by(3).map(|it| put(it, 2)));
+    history.commit(Index::Dense, (0..4 * MANY).step_by(5).map(|it| Op::Delete(it, 2)));
+    history.feed(&store);
+    (history, store)
+}
+
+/// Asks again and again with no time to spare, so the work of ordering the keys must add up.
+fn in_short_turns<T>(ask: impl Fn(&dyn Fn() -> bool) -> Result<T, ReadError>) -> T {
+    let asked = std::cell::Cell::new(0);
+    let stop = || asked.replace(asked.get() + 1) % 5 == 4;
+    (0..100).find_map(|_| ask(&stop).ok()).expect("it never got an answer")
+}
+
+#[test]
+fn a_page_of_changes_looks_at_little_more_than_it_lists() {
+    let (history, store) = with_a_large_segment();
+    for (since, step) in [(Commit(0), 1), (Commit(1), 3)] {
+        let mut request = ListChanges { view: history.view(), since, after: None, limit: 500 };
+        let mut listed = in_short_turns(|stop| store.list_changes(&request, stop));
+        while request.after != listed.last().map(|it| it.key) {
+            request.after = listed.last().map(|it| it.key);
+            listed.extend(store.list_changes(&request, &|| true).unwrap());
+        }
+        let expected = (0..4 * MANY).step_by(step).filter(|it| it % 5 != 0).map(key);
+        assert!(listed.iter().map(|it| it.key).eq(itertools::sorted(expected)));
+    }
+}
+
+#[test]
+fn a_sample_has_the_first_eligible_filings_by_key_and_looks_at_few_others() {
+    let (history, store) = with_a_large_segment();
+    let court = |it: u32| {
+        if it.is_multiple_of(3) { Filing::from_seed(u64::from(it) << 20 | 2).court } else { it % 1000 }
+    };
+    let mut eligible = Vec::from_iter((0..4 * MANY).filter(|it| it % 5 != 0));
+    eligible.sort_by_key(|&it| key(it));
+    for (filter, wanted) in [(Filter::default(), None), (of_court(7), Some(7)), (of_court(5000), Some(5000))]
+    {
+        let request = SampleFields { view: history.view(), filter, most: 10 };
+        let courts =
+            eligible.iter().map(|&it| court(it)).filter(|&it| wanted.is_none_or(|wanted| wanted == it));
+        let expected = Vec::from_iter(courts.take(10).map(|it| format!(r#"{{"court":{it}}}"#)));
+        assert_eq!(in_short_turns(|stop| store.sample_fields(&request, stop)), expected);
+        // It asks once for each of the two segments, and a filter once more.
+        let asked = std::cell::Cell::new(0);
+        store.sample_fields(&request, &|| asked.replace(asked.get() + 1) >= 4).unwrap();
+    }
 }
