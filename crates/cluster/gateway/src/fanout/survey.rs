@@ -154,6 +154,11 @@ impl Survey {
         self.standings.iter().position(|partition| !live_reports(partition).any(keeps_up))
     }
 
+    /// How far the furthest live replica is by some measure, in the partition where that is least. One with none holds up nobody.
+    pub fn slowest_live<T: Ord>(&self, measure: impl Fn(&Progress) -> T) -> Option<T> {
+        self.standings.iter().filter_map(|partition| live_reports(partition).map(&measure).max()).min()
+    }
+
     pub fn replicas(&self) -> impl Iterator<Item = (&Arc<Replica>, &Standing)> {
         self.replicas.iter().flatten().zip(self.standings.iter().flatten())
     }

@@ -5,7 +5,8 @@
 //! of all that was saved before.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    hash::{DefaultHasher, Hash, Hasher},
     sync::OnceLock,
 };
 
@@ -16,6 +17,8 @@ use crate::fanout::Survey;
 
 /// A text of nothing but new words takes about 16 times its size, so the whole backlog takes a quarter of the memory at most.
 const MEMORY_PER_TEXT_BYTE: u64 = 64;
+/// A word takes 100 bytes, so a share of the text stands for a word in each of so many of its bytes.
+const TEXT_BYTES_PER_NEW_WORD: u64 = 6;
 /// Words that differ in a digit have been seen to pack into half a byte each.
 const MOST_TEXT_PER_PACKED_BYTE: u64 = 32;
 /// Taken for a partition that this gateway has yet to hear from.
@@ -49,8 +52,8 @@ pub struct Place<'a> {
 }
 
 impl Backlog {
-    /// Nothing, if the puts would take a partition past this gateway's share. A larger batch may go alone.
-    /// `newest` is the keyword commit of the last barrier.
+    /// Nothing, if the puts would take a partition past this gateway's share. A larger batch may go alone, if
+    /// its words are within the [share](WordShares). `newest` is the keyword commit of the last barrier.
     pub fn enter(
         &self,
         puts: &[Put],
@@ -59,11 +62,7 @@ impl Backlog {
         gateways: usize,
     ) -> Option<Place<'_>> {
         let inherited_through = newest.map_or(Commit::NEVER, |it| *self.inherited_through.get_or_init(|| it));
-        let mut texts = Texts::new();
-        for put in puts {
-            let bytes = tidemark_keyword::text_bytes(&put.content) as u64;
-            *texts.entry(put.key.partition(survey.partitions())).or_default() += bytes;
-        }
+        let texts = texts_of(puts, survey.partitions());
         let mut partitions = self.partitions.lock();
         for (partition, report) in (0..).zip(survey.furthest(Index::Keyword)) {
             let Some(bytes) = texts.get(&partition) else { continue };
@@ -72,9 +71,7 @@ impl Backlog {
             while let Some((_, bytes)) = waiting.saved.pop_front_if(|(commit, _)| *commit <= applied) {
                 waiting.saved_bytes -= bytes;
             }
-            let memory_bytes =
-                report.map_or(UNKNOWN_MEMORY_BYTES, |_| survey.least_memory_bytes(partition.into()));
-            let share = memory_bytes / MEMORY_PER_TEXT_BYTE / gateways.max(1) as u64;
+            let share = share_of_text(survey, partition, report.is_some(), gateways);
             let inherited =
                 report.filter(|_| applied < inherited_through).map_or(0, |it| it.waiting_keyword_bytes);
             let ahead = waiting.submitted_bytes + waiting.saved_bytes + inherited * MOST_TEXT_PER_PACKED_BYTE;
@@ -86,6 +83,63 @@ impl Backlog {
             partitions.entry(partition).or_default().submitted_bytes += bytes;
         }
         Some(Place { backlog: self, texts })
+    }
+}
+
+fn texts_of(puts: &[Put], partitions: u16) -> Texts {
+    let mut texts = Texts::new();
+    for put in puts {
+        *texts.entry(put.key.partition(partitions)).or_default() +=
+            tidemark_keyword::text_bytes(&put.content) as u64;
+    }
+    texts
+}
+
+/// The bytes that one gateway may have on their way to a partition.
+fn share_of_text(survey: &Survey, partition: u16, has_reported: bool, gateways: usize) -> u64 {
+    let memory_bytes =
+        if has_reported { survey.least_memory_bytes(partition.into()) } else { UNKNOWN_MEMORY_BYTES };
+    memory_bytes / MEMORY_PER_TEXT_BYTE / gateways.max(1) as u64
+}
+
+/// The most distinct words that a batch may have, for each partition in which its text is over the gateway's share.
+///
+/// Ordinary text repeats its words, so a large batch of it is safe. Only counting tells it from one of new words alone.
+pub struct WordShares {
+    partitions: u16,
+    most_words: Vec<(u16, usize)>,
+}
+
+impl WordShares {
+    pub fn if_at_risk(puts: &[Put], survey: &Survey, gateways: usize) -> Option<Self> {
+        let texts = texts_of(puts, survey.partitions());
+        let at_risk = (0..).zip(survey.furthest(Index::Keyword)).filter_map(|(partition, report)| {
+            let share = share_of_text(survey, partition, report.is_some(), gateways);
+            (*texts.get(&partition)? > share)
+                .then_some((partition, (share / TEXT_BYTES_PER_NEW_WORD) as usize))
+        });
+        Some(Self { partitions: survey.partitions(), most_words: at_risk.collect() })
+            .filter(|it| !it.most_words.is_empty())
+    }
+
+    /// The share that the puts exceed, if any. It keeps a hash of each word, up to that many.
+    pub fn exceeded_by(&self, puts: &[Put]) -> Option<usize> {
+        let exceeded = self.most_words.iter().find(|&&(partition, most)| {
+            let mut words = BTreeSet::new();
+            puts.iter().filter(|put| put.key.partition(self.partitions) == partition).any(|put| {
+                let text = tidemark_keyword::text_of(&put.content).expect("this gateway encoded it");
+                let fields = tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it");
+                for part in [&*text, fields] {
+                    tidemark_text::for_each_word(part, |word| {
+                        let mut hasher = DefaultHasher::new();
+                        word.hash(&mut hasher);
+                        words.insert(hasher.finish());
+                    });
+                }
+                words.len() > most
+            })
+        });
+        exceeded.map(|&(_, most)| most)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod batch;
+mod bulk_deletes;
 mod conditional;
 mod earlier_fields;
 mod edits;

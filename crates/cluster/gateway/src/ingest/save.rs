@@ -13,7 +13,8 @@ use tokio::{
 };
 
 use super::{
-    backlog::{Backlog, Place, exceeded_text_bytes},
+    backlog::{Backlog, Place, WordShares, exceeded_text_bytes},
+    bulk_deletes::{BulkDeletes, SavedDeletes},
     held::LookUps,
     patch::PatchRoom,
     queue::{Queues, Unsaved},
@@ -44,6 +45,7 @@ pub struct Ingest {
     backlog: Backlog,
     /// Batches enter the backlog in turn, or small ones would never leave room for a large one.
     backlog_line: Mutex<()>,
+    bulk_deletes: BulkDeletes,
     trickle: Trickle,
     map: watch::Receiver<Arc<ClusterMap>>,
     started: Instant,
@@ -70,6 +72,7 @@ impl Ingest {
             queues,
             backlog: Backlog::default(),
             backlog_line: Mutex::default(),
+            bulk_deletes: BulkDeletes::default(),
             trickle: Trickle::default(),
             map,
             started: Instant::now(),
@@ -100,10 +103,14 @@ impl Ingest {
         }
         let has_texts = index == Index::Keyword && !submission.puts.is_empty();
         let place = if has_texts { Some(self.place_in_backlog(&submission.puts).await?) } else { None };
+        let count = submission.deletes.len();
         let stamp = self.audited(index, &deletes, self.queues[index].submit(submission)).await?;
         if let Some(place) = place {
             place.keep_until(stamp.commit);
         }
+        let lag_bound_ms = self.map.borrow().settings.lag_bound_ms;
+        let saved = SavedDeletes { index, stamp, count };
+        self.bulk_deletes.await_shards(saved, &self.views, self.gateways(), lag_bound_ms).await;
         Ok(stamp)
     }
 
@@ -111,7 +118,26 @@ impl Ingest {
         self.map.borrow().with_role(Role::Gateway).filter(|it| it.state != NodeState::Down).count()
     }
 
+    /// Refuses a batch that might by itself take a shard past its memory.
+    async fn check_words(&self, texts: &[Put]) -> Result<(), Unsaved> {
+        let Some(shares) = WordShares::if_at_risk(texts, &self.views.waves.latest().survey, self.gateways())
+        else {
+            return Ok(());
+        };
+        let texts = texts.to_vec();
+        let exceeded =
+            self.env.run(self.lane_for_puts(Index::Keyword), move || shares.exceeded_by(&texts)).await;
+        exceeded.map_or(Ok(()), |most| {
+            Err(Unsaved::Refused(ApiError::too_large(format!(
+                "this batch has over {most} distinct words for one partition, which is all that a shard's memory allows a \
+                 gateway at once. Nothing was saved. Send it in parts. If one filing has so many, such as encoded data \
+                 stored as text, leave those out or give the shards more memory"
+            ))))
+        })
+    }
+
     async fn place_in_backlog(&self, texts: &[Put]) -> Result<Place<'_>, Unsaved> {
+        self.check_words(texts).await?;
         let deadline = Instant::now() + BACKLOG_PATIENCE;
         // Those ahead have earlier deadlines, so this wait needs none.
         let _turn = self.backlog_line.lock().await;

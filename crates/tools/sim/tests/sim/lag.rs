@@ -1,9 +1,10 @@
 //! Partitions that are far behind, or out of a gateway's reach.
 
-use tidemark_api::{ErrorCode, HoldRequest, SearchRequest};
+use tidemark_api::{ErrorCode, HoldRequest, Op, SearchRequest};
 use tidemark_check::Gateway;
-use tidemark_core::Index;
+use tidemark_core::{Index, Revision};
 use tidemark_sim::{Client, Shape, block_on, filings};
+use tidemark_wire::map::Role;
 use tokio::time::{Instant, sleep};
 
 use crate::support::*;
@@ -61,6 +62,31 @@ fn past_the_longest_holdback_the_slow_partition_is_named_and_the_gateway_is_not_
         sleep(seconds(20)).await;
         assert!(is_ready(&client).await);
         assert!(client.search(filings::query(0)).await.unwrap().staleness_ms < 1000);
+    });
+}
+
+#[test]
+fn a_bulk_delete_waits_for_shards_that_trail_and_a_single_seal_does_not() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { partitions: 1, ..small() }).await;
+        let time_of = async |numbers: std::ops::Range<u64>| {
+            let ops = Vec::from_iter(numbers.map(|number| Op::delete(filings::id(number), Revision(1))));
+            let began = Instant::now();
+            client.write(Index::Keyword, ops.into()).await.unwrap();
+            began.elapsed()
+        };
+        let shard = &replicas(&cluster, 0).await[0];
+        for voter in cluster.with_role(Role::Log) {
+            cluster.bed.network.cut(shard, &voter);
+        }
+        // A call for records that was already waiting may still be answered.
+        sleep(seconds(1) / 2).await;
+        for first in (10_000..70_000).step_by(10_000) {
+            assert!(time_of(first..first + 10_000).await < seconds(1) / 2, "a share of deletes goes at once");
+        }
+        let (bulk, single) = tokio::join!(time_of(70_000..75_000), time_of(0..1));
+        assert!((seconds(1)..seconds(3)).contains(&bulk), "the bulk delete took {bulk:?}");
+        assert!(single < seconds(1) / 2, "the seal took {single:?}");
     });
 }
 

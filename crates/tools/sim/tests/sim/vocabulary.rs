@@ -66,11 +66,26 @@ async fn batches_that_have_waited_for_their_turn_are_refused_once_earlier_ones_h
         loaded(Shape { voters: 1, partitions: 1, replicas: 1, gateways: 1, ..Shape::default() }).await;
     cluster.limit_memory(&cluster.with_role(Role::Shard)[0], 4 << 20);
     cluster.until_healthy(seconds(60)).await.unwrap();
-    // Each takes over a quarter of it.
-    let puts = (1000..1016).map(|number| write(&client, Index::Keyword, new_words(number, 20_000)));
+    // Each takes nearly a quarter of it.
+    let puts = (1000..1016).map(|number| write(&client, Index::Keyword, new_words(number, 10_000)));
     let refusals = Vec::from_iter(futures::future::join_all(puts).await.into_iter().filter_map(Result::err));
     assert_eq!(refusals.len(), 15);
     assert!(refusals.iter().all(|it| it.to_string().contains("distinct words")), "{refusals:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_gateway_saves_a_batch_with_more_distinct_words_than_its_share() {
+    let (cluster, _) =
+        loaded(Shape { voters: 1, partitions: 1, replicas: 1, gateways: 3, ..Shape::default() }).await;
+    cluster.limit_memory(&cluster.with_role(Role::Shard)[0], 4 << 20);
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    for (number, client) in (1000..).zip(cluster.clients()) {
+        let failure = write(&client, Index::Keyword, new_words(number, 8000)).await.unwrap_err();
+        assert_eq!(failure.code(), Some(ErrorCode::TooLarge));
+        assert!(failure.to_string().contains("over 3640 distinct words"), "{failure}");
+        let ordinary = Op::put_text(filings::id(number), Revision(1), "motion denied ".repeat(8000), None);
+        write(&client, Index::Keyword, ordinary).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -93,12 +108,12 @@ async fn a_restarted_gateway_allows_for_the_words_that_it_had_saved() {
     cluster.limit_memory(shard, 4 << 20);
     cluster.delay_applying(shard, Index::Keyword, seconds(9));
     cluster.until_healthy(seconds(60)).await.unwrap();
-    write(&client, Index::Keyword, new_words(1000, 20_000)).await.unwrap();
+    write(&client, Index::Keyword, new_words(1000, 10_000)).await.unwrap();
 
     cluster.kill(&client.address);
     cluster.boot(&client.address);
     sleep(seconds(1)).await;
-    let failure = write(&client, Index::Keyword, new_words(1001, 20_000)).await.unwrap_err();
+    let failure = write(&client, Index::Keyword, new_words(1001, 10_000)).await.unwrap_err();
     assert!(failure.to_string().contains("has yet to apply as much text"), "{failure}");
 }
 
