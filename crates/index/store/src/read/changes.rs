@@ -27,7 +27,8 @@ impl Store {
                 let segment = runs[run].0;
                 let ordinal = segment.ordinal(row);
                 let is_written = segment.born(row) > since && segment.written(row) > since;
-                if !is_written && !(has_releases && table.unusual.doubted.contains(ordinal)) {
+                let may_be_released = || has_releases && table.unusual.doubted.contains(ordinal);
+                if !is_written && !may_be_released() {
                     return None;
                 }
                 let document = table.lock(ordinal);

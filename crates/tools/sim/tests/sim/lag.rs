@@ -1,5 +1,7 @@
 //! Partitions that are far behind, or out of a gateway's reach.
 
+use std::time::Duration;
+
 use tidemark_api::{ErrorCode, HoldRequest, Op, SearchRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
@@ -137,9 +139,14 @@ fn replicas_that_lag_in_different_indexes_show_the_lag_that_searches_have() {
 #[test]
 #[should_panic(expected = "the load stood")]
 fn a_load_goes_on_at_the_pace_of_a_slow_shard() {
+    // Whether it stands depends on where in a step the bound is reached.
+    [8, 7, 9].map(seconds).into_iter().for_each(load_with_steps_of);
+}
+
+fn load_with_steps_of(step: Duration) {
     block_on(async {
         let (cluster, client) = loaded(Shape { partitions: 1, ..small() }).await;
-        cluster.bed.speed(&replicas(&cluster, 0).await[0]).set_cpu_time(seconds(8));
+        cluster.bed.speed(&replicas(&cluster, 0).await[0]).set_cpu_time(step);
         let (mut saved, mut numbers) = (vec![Instant::now()], 1000..);
         while saved[saved.len() - 1] - saved[0] < seconds(40) {
             let ops = Vec::from_iter(numbers.by_ref().take(5).map(|it| filings::put(Index::Dense, it, 1)));
