@@ -38,6 +38,8 @@ FORMS = {
     "short": re.compile(rf"{QUOTED}(?P<name>{NAME})?{US},\s+at\s+{PIN}"),
     "Id.": re.compile(rf"{QUOTED}Id\.,\s+at\s+{PIN}"),
 }
+FULL = re.compile(rf"\sv\.\s+{NAME}(?P<citation>{US}\s+(?P<first>\d+))(?=,\s+\d|\s+\(\d{{4}}\))")
+STATES = ["Alabama", "Georgia", "Illinois", "Kansas", "Ohio", "Oregon", "Texas", "Vermont"]
 OTHER_WORDS = ["always", "never", "clearly", "federal", "public", "court", "law", "may", "must", "not"]
 
 
@@ -132,6 +134,11 @@ def finding(answer: Json, start: int, end: int) -> tuple[Json, Json]:
     return {}, {}
 
 
+def listed(answer: Json, start: int, end: int) -> list[Json]:
+    """What is unchecked of these code points."""
+    return [it for it in answer["unchecked"] if it["start"] < end and start < it["end"]]
+
+
 def changed(words: str, rng: random.Random) -> tuple[str, str] | None:
     """Replaces, inflects, adds or drops one word, which is not in or beside brackets or an ellipsis."""
     free = re.sub(r"\[[^]]*\]|\*\d+|(\.\s*){3,}", lambda it: "#" * len(it[0]), words)
@@ -184,6 +191,7 @@ class Trial:
             words = text[it.start : it.end]
             is_found = quotation.get("status") == "found" and citation["id"] in it.ids
             about = [" ".join(text[it.start : it.pin[1] + 60].split()), citation.get("id"), quotation]
+            about += listed(answer, it.start, it.end)
             kind = (
                 "an ellipsis"
                 if re.search(r"\. ?\. ?\.", words)
@@ -198,15 +206,33 @@ class Trial:
                 self.note("right pages that are judged", quotation["pin"] is not None, *about, is_wanted=True)
                 if quotation["pin"]:
                     self.note("right pages called wrong", quotation["pin"] == "wrong", *about)
+        for full in FULL.finditer(text):
+            if cases := self.reports.at.get((int(full["volume"]), int(full["first"]))):
+                start, end = full.span("citation")
+                own = [it for it in answer["citations"] if it["start"] <= start < it["end"]]
+                is_found = any(it["status"] == "found" for it in own) and not listed(answer, start, end)
+                about = [
+                    " ".join(text[max(0, full.start() - 70) : end].split()),
+                    cases[0].title,
+                    own[:1] and own[0]["status"],
+                ]
+                self.note("full citations found, with their names", is_found, *about, is_wanted=True)
         for citation in answer["citations"]:
             about = [
                 " ".join(text[max(0, citation["start"] - 50) : citation["end"]].split()),
                 citation["title"],
             ]
             if citation["id"]:
-                self.note("real citations called misnamed", citation["status"] == "name_differs", *about)
-                self.note("real citations said to have no such page", "pin" in citation, *about)
-                self.note("real citations said to have another year", "other_year" in citation, *about)
+                faults = {
+                    "another name": citation["status"] == "name_differs",
+                    "no such page": "pin" in citation,
+                    "another year": "other_year" in citation,
+                }
+                self.counts["real citations called faulty"][any(faults.values())] += 1
+                for fault, has_it in faults.items():
+                    self.note(f"real citations called faulty, for {fault}", has_it, *about)
+                parts = listed(answer, citation["start"], citation["end"])
+                self.counts["real citations with a part that is listed"][bool(parts)] += 1
 
     def with_a_changed_word(self, text: str, quotations: list[Quotation]) -> None:
         ways = [(it, new) for it in quotations if (new := changed(text[it.start : it.end], self.rng))]
@@ -229,7 +255,7 @@ class Trial:
                 self.note("wrong pages called right", quotation["pin"] == "right", quotation)
 
     def invented(self, count: int) -> None:
-        """Real names and real pages, put together wrongly."""
+        """Real names and real pages, put together wrongly. Half of the names share words with the title."""
         alone = [(at, it[0]) for at, it in sorted(self.reports.at.items()) if len(it) == 1]
         cases = [(at, it.title.split(" v. ")) for at, it in alone if it.title.count(" v. ") == 1]
         drafts: list[str] = []
@@ -238,7 +264,14 @@ class Trial:
             words = [set(re.findall(r"\w{3,}", " ".join(it).lower())) for it in (own, other)]
             if not words[0] & words[1] and (volume, page + 1) not in self.reports.at:
                 cite = f"{volume} U.S. {page}"
+                state = self.rng.choice([it for it in STATES if it[:2] not in " ".join(own)])
+                word = max(re.findall(r"[A-Z][a-z]{3,}", other[0]), key=len, default="Varghese")
                 ways = [
+                    f"{own[0]} {word} v. {own[1]}, {cite} (1990).",
+                    f"{own[0]} v. {word} {own[1]}, {cite} (1990).",
+                    f"{own[0]} v. {own[1]} of {state}, {cite} (1990).",
+                    f"Varghese {own[0].split()[-1]} v. {own[1]}, {cite} (1990).",
+                    f"{own[0]} Pharmaceuticals, Inc. v. {own[1]} Memorial Hospital, {cite} (1990).",
                     f"{own[0]} v. {own[1]}, {volume} U.S. {page + 1} (1990).",
                     f"{other[0]} v. {other[1]}, {cite} (1990).",
                     f"{other[0]} v. {own[1]}, {cite} (1990).",
@@ -338,6 +371,8 @@ def main() -> None:
         trial.share("quotations found") < 0.9
         or trial.share("changed quotations found") >= 0.01
         or trial.share("invented citations found") > 0
+        or trial.share("full citations found, with their names") < 0.95
+        or trial.share("real citations called faulty") >= 0.01
         or trial.share("right pages called wrong") >= 0.02
         or (args.cited > 0 and trial.share("citing opinions that agree") < 0.98)
         or max(times) >= 2

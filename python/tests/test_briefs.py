@@ -20,7 +20,11 @@ DRAFT = (
     "That is all. He said “nothing more than that.”"
 )
 LIBRARY = [
-    {"id": "harlow", "text": HARLOW, "fields": {"title": "Harlow v. Venn", "citation": "512 U.S. 100"}},
+    {
+        "id": "harlow",
+        "text": HARLOW,
+        "fields": {"title": "Harlow v. Venn", "citation": "512 U.S. 100", "filed": "1994-05-02"},
+    },
     {"id": "stahl", "text": "A frisk.", "fields": {"title": "Stahl v. Ohio", "citation": "392 U.S. 1"}},
 ]
 

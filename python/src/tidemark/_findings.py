@@ -56,6 +56,7 @@ class Citation:
 
     @property
     def has_fault(self) -> bool:
+        """False does not mean that all of it was tested. The answer's `unchecked` lists what was not."""
         is_misquoted = self.quotation is not None and self.quotation.has_fault
         return self.status != "found" or self.pin == "wrong" or self.other_year is not None or is_misquoted
 
@@ -70,10 +71,14 @@ class Citation:
 
 @dataclass(frozen=True, slots=True)
 class Unchecked:
+    """What a reader must still check. It may be part of a citation that has no fault."""
+
     start: int
     end: int
     kind: Literal["citation", "quotation"]
+    reason: str | None = None
+    """`name`, `page`, `year`, `parallel` or `altered`. It is `other_source` for what is surely no case's."""
 
     @classmethod
     def from_json(cls, unchecked: dict[str, Any]) -> "Unchecked":
-        return cls(unchecked["start"], unchecked["end"], unchecked["kind"])
+        return cls(unchecked["start"], unchecked["end"], unchecked["kind"], unchecked.get("reason"))

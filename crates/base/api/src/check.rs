@@ -44,7 +44,7 @@ impl CheckRequest {
 pub struct CheckResponse {
     /// In the order of the draft. Parallel citations are one each.
     pub citations: Vec<CheckedCitation>,
-    /// What a reader must still check.
+    /// What a reader must still check. It may be part of a citation that is found.
     #[serde(default)]
     pub unchecked: Vec<Unchecked>,
     /// `left_out` counts the cited filings that an index has not received.
@@ -88,7 +88,7 @@ impl CheckedCitation {
 
     pub fn has_fault(&self) -> bool {
         self.status != CitationStatus::Found
-            || self.pin == Some(PinStatus::Wrong)
+            || self.pin.is_some_and(|it| it != PinStatus::Right)
             || self.other_year.is_some()
             || self.quotations().any(CheckedQuotation::has_fault)
     }
@@ -102,6 +102,9 @@ pub enum CitationStatus {
     NameDiffers,
     /// Among the filings that the caller may see.
     NotFound,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -125,7 +128,7 @@ pub struct CheckedQuotation {
 
 impl CheckedQuotation {
     pub fn has_fault(&self) -> bool {
-        self.status != QuotationStatus::Found || self.pin == Some(PinStatus::Wrong)
+        self.status != QuotationStatus::Found || self.pin.is_some_and(|it| it != PinStatus::Right)
     }
 }
 
@@ -134,6 +137,9 @@ impl CheckedQuotation {
 pub enum QuotationStatus {
     Found,
     NotFound,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -141,6 +147,9 @@ pub enum QuotationStatus {
 pub enum PinStatus {
     Right,
     Wrong,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -158,22 +167,62 @@ pub struct Unchecked {
     pub start: u32,
     pub end: u32,
     pub kind: UncheckedKind,
+    /// Absent if the whole could not be read, or given to a case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<UncheckedReason>,
+}
+
+impl Unchecked {
+    /// If so, the draft is not known to be sound.
+    pub fn may_be_of_a_case(&self) -> bool {
+        self.reason != Some(UncheckedReason::OtherSource)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UncheckedReason {
+    /// The citation has no name, or one that may be another case's.
+    Name,
+    /// The filing does not show that it has the page, or that the quotation is on it.
+    Page,
+    /// The filing has no date, or is of the year before or after.
+    Year,
+    /// The citation before it is another filing's.
+    Parallel,
+    /// Brackets or an ellipsis may change the quotation's sense.
+    Altered,
+    /// The quotation is of a statute, a rule or the record, or is a mere term.
+    OtherSource,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum UncheckedKind {
-    /// A case that is cited in no reporter.
+    /// All or part of what may be a case's citation.
     Citation,
-    /// A quotation that the draft does not clearly attribute to a case.
+    /// A quotation that was not borne out, and is not surely false.
     Quotation,
+    /// One from a newer cluster. No gateway sends it.
+    #[serde(other)]
+    Other,
 }
 
-impl fmt::Display for UncheckedKind {
+impl fmt::Display for Unchecked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Citation => "a case with no reporter's page",
-            Self::Quotation => "a quotation with no case",
+        f.write_str(match (self.reason, self.kind) {
+            (Some(UncheckedReason::Name), _) => "a name that is missing or in doubt",
+            (Some(UncheckedReason::Page), _) => "a page that the filing does not show",
+            (Some(UncheckedReason::Year), _) => "a year that the filing does not show",
+            (Some(UncheckedReason::Parallel), _) => "a parallel citation of another filing",
+            (Some(UncheckedReason::Altered), _) => "a quotation whose sense may be changed",
+            (Some(UncheckedReason::OtherSource), _) => "a term, or a quotation of no case",
+            (_, UncheckedKind::Citation) => "what may cite a case",
+            (_, UncheckedKind::Quotation) => "a quotation whose case is in doubt",
+            (_, UncheckedKind::Other) => "something else",
         })
     }
 }

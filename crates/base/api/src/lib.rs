@@ -30,7 +30,7 @@ mod write;
 pub use changes::{ChangedDocument, ChangesRequest, ChangesResponse};
 pub use check::{
     CheckRequest, CheckResponse, CheckedCitation, CheckedQuotation, CitationStatus, PinStatus,
-    QuotationStatus, QuotedSource, Unchecked, UncheckedKind,
+    QuotationStatus, QuotedSource, Unchecked, UncheckedKind, UncheckedReason,
 };
 pub use closure::{Closed, OpenRequest};
 pub use commit_fault::{CommitFault, CommitFaultKind};

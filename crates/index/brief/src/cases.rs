@@ -1,11 +1,13 @@
 //! Chooses the filings that a citation means, among those that a look-up lists.
 
-use tidemark_text::{Query, Syntax, citations_in};
+use tidemark_text::{Fit, GivenName, Query, Syntax, citations_in};
 
 use crate::{Citation, Target, draft::split_citation};
 
 /// No opinion has more pages.
 const MOST_PAGES: u32 = 400;
+/// Of the filings that are read for one citation. A case has one for each opinion at most.
+pub const MOST_FILINGS: usize = 16;
 
 /// A filing that a look-up lists.
 pub struct Listed<'a> {
@@ -27,6 +29,10 @@ pub struct Shelved<'a>(Vec<(Listed<'a>, Option<String>)>);
 pub enum Resolved {
     /// Places on the shelf. Several filings can be one case, and hundreds of orders can share a page.
     Named(Vec<usize>),
+    /// The draft gives it no name to test.
+    Unnamed(Vec<usize>),
+    /// The name may be another case's, unless a filing's caption bears it out.
+    Doubtful(Vec<usize>),
     /// No name vouches for it, so it is the case only if its text has the page.
     IfPaged(usize),
     Misnamed(usize),
@@ -74,6 +80,15 @@ impl Shelf {
     }
 }
 
+impl Citation {
+    /// How well one of these titles bears out its names. A filing with no title can't.
+    pub fn fit(&self, titles: &[String]) -> Fit {
+        let of = |name: &GivenName| titles.iter().map(|it| name.fit(it)).max().unwrap_or(Fit::No);
+        let hinted = || self.hints.iter().map(of).fold(Fit::Doubtful, Fit::max);
+        self.names.iter().map(of).min().unwrap_or_else(hinted)
+    }
+}
+
 impl Shelved<'_> {
     /// The citation that the filing at `place` is listed for.
     pub fn citation(&self, place: usize) -> &str {
@@ -88,17 +103,18 @@ impl Shelved<'_> {
             places.retain(|place| least.is_some() && distance(place) == least);
         }
         let Some(&first) = places.first() else { return Resolved::Unknown };
-        let is_by_page = matches!(citation.target, Target::Page { .. });
-        if is_by_page && citation.names.is_empty() {
-            return Resolved::IfPaged(first);
+        if citation.names.is_empty() && citation.hints.is_empty() {
+            places.truncate(MOST_FILINGS);
+            let is_by_page = matches!(citation.target, Target::Page { .. });
+            return if is_by_page { Resolved::IfPaged(first) } else { Resolved::Unnamed(places) };
         }
-        // A filing with no title can't bear out a name.
-        let has_names = |&place: &usize| {
-            citation.names.iter().all(|name| self.0[place].0.titles.iter().any(|it| name.fits(it)))
-        };
-        match Vec::from_iter(places.into_iter().filter(has_names).take(4)) {
-            named if named.is_empty() => Resolved::Misnamed(first),
-            named => Resolved::Named(named),
+        let fits = Vec::from_iter(places.iter().map(|&place| citation.fit(self.0[place].0.titles)));
+        let best = fits.iter().copied().max().unwrap_or(Fit::No);
+        let named = places.into_iter().zip(fits).filter(|it| it.1 == best).map(|it| it.0).take(MOST_FILINGS);
+        match best {
+            Fit::Yes => Resolved::Named(named.collect()),
+            Fit::Doubtful => Resolved::Doubtful(named.collect()),
+            Fit::No => Resolved::Misnamed(first),
         }
     }
 }

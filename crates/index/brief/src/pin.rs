@@ -9,6 +9,8 @@ const DASHES: [char; 8] = ['-', '‐', '‑', '–', '—', '\u{96}', '\u{97}', 
 pub struct Pin {
     /// Never empty.
     pages: Vec<RangeInclusive<u32>>,
+    /// The numbers of the notes that it points to.
+    notes: Vec<u32>,
 }
 
 /// The number that `text` begins with, and the rest.
@@ -51,23 +53,44 @@ pub(crate) fn after_at(text: &str) -> Option<&str> {
 impl Pin {
     /// The pin that `text` begins with, and its length. It is led by a comma, by `at` or by both.
     pub(crate) fn read(text: &str) -> Option<(Self, usize)> {
-        let (mut pages, mut rest, mut has_notes) = (Vec::<RangeInclusive<u32>>::new(), text, false);
+        Self::read_from(text, after_at(text))
+    }
+
+    /// The same, where nothing need lead to it, as in `Id. 903`.
+    pub(crate) fn read_unled(text: &str) -> Option<(Self, usize)> {
+        Self::read_from(text, after_at(text))
+            .or_else(|| Self::read(&format!(",{text}")).map(|(pin, length)| (pin, length - 1)))
+    }
+
+    fn read_from(text: &str, after_at: Option<&str>) -> Option<(Self, usize)> {
+        let (mut pages, mut notes, mut rest) = (Vec::<RangeInclusive<u32>>::new(), Vec::new(), text);
         loop {
-            let led = after_at(rest).filter(|_| pages.is_empty());
-            let listed = || rest.strip_prefix(',').map(str::trim_start);
+            let led = after_at.filter(|_| pages.is_empty());
+            let joints =
+                [", and ", ",", " and ", " & "].into_iter().filter(|&it| it == "," || !pages.is_empty());
+            let listed = || {
+                joints.into_iter().find_map(|it| rest.strip_prefix(it)).map(|it| it.trim_start_matches(' '))
+            };
             let Some((found, after)) = led.or_else(listed).and_then(range) else { break };
             // The 5 of `384 U.S. 436, 5 Justices agreeing` is no page.
-            let is_counted = after.strip_prefix(' ').is_some_and(|it| it.starts_with(char::is_alphabetic));
+            let is_counted = after.strip_prefix(' ').is_some_and(|it| {
+                it.starts_with(char::is_alphabetic)
+                    && !["and ", "et seq"].iter().any(|word| it.starts_with(word))
+            });
             if led.is_none() && is_counted && after_notes(after).is_none() {
                 break;
             }
             // As the 14 of `163, nn. 13, 14` is.
-            let is_note = has_notes && pages.last().is_some_and(|last| found.start() < last.start());
-            pages.extend((!is_note).then_some(found));
-            has_notes |= after_notes(after).is_some();
+            match !notes.is_empty() && pages.last().is_some_and(|last| found.start() < last.start()) {
+                true => notes.push(*found.start()),
+                false => pages.push(found),
+            }
             rest = after_notes(after).unwrap_or(after);
+            let labels = after[..after.len() - rest.len()].split(|it: char| !it.is_ascii_digit());
+            notes.extend(labels.filter_map(|it| it.parse::<u32>().ok()));
+            rest = rest.strip_prefix(" et seq.").unwrap_or(rest);
         }
-        (!pages.is_empty()).then(|| (Self { pages }, text.len() - rest.len()))
+        (!pages.is_empty()).then(|| (Self { pages, notes }, text.len() - rest.len()))
     }
 
     pub fn first_page(&self) -> u32 {
@@ -76,6 +99,14 @@ impl Pin {
 
     pub(crate) fn touches(&self, pages: &RangeInclusive<u32>) -> bool {
         self.pages.iter().any(|own| own.start() <= pages.end() && pages.start() <= own.end())
+    }
+
+    pub(crate) fn last_page(&self) -> u32 {
+        self.pages.iter().map(|it| *it.end()).max().unwrap_or_default()
+    }
+
+    pub(crate) fn notes(&self) -> &[u32] {
+        &self.notes
     }
 
     /// Whether each of its pages or ranges begins within these.

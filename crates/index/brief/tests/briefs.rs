@@ -34,7 +34,7 @@ fn outline(draft: &str) -> Vec<String> {
 fn quoted_in(draft: &str) -> Quoted {
     let citation = read(draft).citations.remove(0);
     let mut opinion = Opinion::new(OPINION, &["512 U.S. 100", "114 S. Ct. 2000"]);
-    opinion.find(&citation.quotations[0], &citation.text, citation.pin.as_ref()).unwrap()
+    opinion.find(&citation.quotations[0], &citation.text, citation.pin.as_ref().map(|it| &it.0)).unwrap()
 }
 
 fn is_found(words: &str) -> bool {
@@ -65,7 +65,7 @@ fn short_forms_stand_for_the_full_citation_before_them() {
         "512 U.S. at 305 = 512 U.S. 300",
     ];
     assert_eq!(outline(draft), expected);
-    assert_eq!(read(draft).citations[6].pin.as_ref().unwrap().first_page(), 20);
+    assert_eq!(read(draft).citations[6].pin.as_ref().unwrap().0.first_page(), 20);
 }
 
 #[test]
@@ -102,7 +102,10 @@ fn an_id_after_another_authority_is_no_case() {
         let draft =
             format!("{CITE} (1994). It was so. {other}. “The rule applies to every officer.” Id. at 101.");
         assert_eq!(outline(&draft).len(), 1, "{other}");
-        assert_eq!(read(&draft).unchecked.last().unwrap().1, Unchecked::Quotation, "{other}");
+        let may_be_case = ["Doe", "Varghese", "42"].iter().any(|it| other.starts_with(it));
+        let kind = if may_be_case { Unchecked::Quotation } else { Unchecked::OtherSource };
+        let listed = read(&draft).unchecked.into_iter().find(|it| at(&draft, &it.0).starts_with("The rule"));
+        assert_eq!(listed.unwrap().1, kind, "{other}");
     }
     assert_eq!(read("See Varghese, supra, at 12.").unchecked, [(4..26, Unchecked::Citation)]);
     assert_eq!(outline(&format!("{CITE}. So § 1983 applies. Id. at 101.")).len(), 2);
@@ -298,7 +301,7 @@ fn a_quotation_is_tested_or_listed_however_it_is_set() {
         (format!("See {CITE}. The court held that ‘{words}.’"), None),
         (format!("See {CITE}. It went on.\n\n> {words}.\n\nSo we win."), None),
     ] {
-        let Draft { citations, unchecked } = read(&draft);
+        let Draft { citations, unchecked, .. } = read(&draft);
         let tested = citations[0].quotations.first().map(|it| (it.place.clone(), it.is_sure));
         assert_eq!(tested.as_ref().map(|it| it.1), is_sure, "{draft}");
         let place = tested.map_or_else(|| unchecked[0].0.clone(), |it| it.0);
@@ -326,7 +329,6 @@ fn a_quotation_goes_with_the_citation_of_the_note_that_it_calls() {
 }
 
 #[test]
-#[should_panic(expected = "the quotation is not tested")]
 fn a_quotation_goes_with_the_citation_at_the_foot_of_its_page() {
     let draft =
         format!("\u{2060}It held that “an officer is not liable.”¹ So we win.\n\n——————\n1 {CITE} (1994).\n");
@@ -354,15 +356,11 @@ fn a_quotation_with_no_closing_mark_is_listed() {
 }
 
 #[test]
-#[should_panic(expected = "a real citation is misnamed")]
-fn a_slip_of_one_letter_in_a_long_title_makes_no_other_name() {
+fn a_slip_of_one_letter_in_a_long_title_leaves_the_name_in_doubt() {
     let under =
         |title| resolved("See Lujan v. Defenders of Wildlife, 504 U.S. 555.", &[(title, "504 U.S. 555")]);
     assert_eq!(under("Lujan v. Defenders of Wildlife"), Resolved::Named(vec![0]));
-    assert!(
-        under("Lujan v. Defenders of Wildlite") == Resolved::Named(vec![0]),
-        "a real citation is misnamed"
-    );
+    assert_eq!(under("Lujan v. Defenders of Wildlite"), Resolved::Doubtful(vec![0]));
 }
 
 #[test]
@@ -382,7 +380,7 @@ fn a_page_is_judged_only_where_both_are_known() {
 
     let opinion = Opinion::new(OPINION, &["512 U.S. 100"]);
     for (page, expected) in [(99, Some(false)), (104, Some(true)), (105, None), (140, Some(false))] {
-        let pin = read(&format!("{CITE}, {page}.")).citations.remove(0).pin.unwrap();
+        let pin = read(&format!("{CITE}, {page}.")).citations.remove(0).pin.unwrap().0;
         assert_eq!(opinion.has_pages("512 U.S. 100", &pin), expected, "{page}");
     }
 }
@@ -553,7 +551,7 @@ proptest! {
     fn any_draft_gives_places_within_it(pieces in prop::collection::vec((prop::sample::select(PIECES), prop::bool::weighted(0.7)), 0..40)) {
         let draft = String::from_iter(pieces.iter().flat_map(|&(piece, is_spaced)| [piece, if is_spaced { " " } else { "" }]));
         let is_within = |place: &std::ops::Range<u32>| !place.is_empty() && place.end as usize <= draft.chars().count();
-        let Draft { citations, unchecked } = read(&draft);
+        let Draft { citations, unchecked, .. } = read(&draft);
         prop_assert!(unchecked.iter().all(|it| is_within(&it.0)));
         prop_assert!(citations.is_sorted_by_key(|it| it.place.start));
         let quoting = read(&format!("It said:\n\n> {draft}\n\n{CITE}, 101 (cleaned up)."));
@@ -562,7 +560,7 @@ proptest! {
         }
         for citation in citations.iter().chain(&quoting.citations) {
             for (quotation, text) in citation.quotations.iter().flat_map(|it| [(it, OPINION), (it, &*draft)]) {
-                let found = Opinion::new(text, &["512 U.S. 100"]).find(quotation, &citation.text, citation.pin.as_ref());
+                let found = Opinion::new(text, &["512 U.S. 100"]).find(quotation, &citation.text, citation.pin.as_ref().map(|it| &it.0));
                 prop_assert!(found.unwrap().source.is_none_or(|bytes| text.get(bytes).is_some()));
             }
         }

@@ -4,6 +4,7 @@
 //! giving [`Condition::holds`] its own [`Places`].
 
 mod citations;
+mod footers;
 mod inflection;
 mod matching;
 mod name;
@@ -17,8 +18,9 @@ mod statistics;
 mod words;
 mod written;
 
+pub use footers::running_footers;
 pub use matching::Places;
-pub use name::{CaseName, GivenName, Likeness, NameWord, Naming, Sameness};
+pub use name::{CaseName, Fit, GivenName, Likeness, NameWord, Naming, Sameness};
 pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
     Ampersand, Authorities, Citing, Condition, Connector, Demand, FieldName, FieldQuery, Fielded, Manner,

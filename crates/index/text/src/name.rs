@@ -4,7 +4,7 @@ mod given;
 mod naming;
 mod party;
 
-pub use given::GivenName;
+pub use given::{Fit, GivenName};
 pub use naming::Naming;
 pub(crate) use naming::{Form, Spoken};
 pub(crate) use party::{COMPANY_ENDINGS, Kind, Party, PartyWord, spellings_of};

@@ -1,42 +1,65 @@
 //! Reads a draft: which cases it cites, under which names and at which pages, and what it quotes from each.
 
+mod blocks;
 mod mentions;
 mod names;
 mod prose;
 mod quotes;
+mod reader;
+mod sheet;
 mod sources;
 
-use std::{cell::Cell, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
-use foldhash::HashMap;
 use mentions::{Form, Mention};
-use names::Name;
 use prose::Prose;
-use sources::Outline;
-use tidemark_text::GivenName;
+use reader::{Meaning, Read};
+use sources::{Outline, last_parallel};
+use tidemark_text::{Fit, GivenName};
 
-use crate::{opinion::Pattern, pin::Pin};
+use crate::{
+    detector::{self, Cover, Shape},
+    opinion::Pattern,
+    pin::Pin,
+};
 
-/// Shorter quotations that no citation claims are terms, and are not listed.
-const LEAST_UNCHECKED_WORDS: usize = 4;
-/// Of the earlier citations that a short form may mean.
-const MOST_ANTECEDENTS: usize = 256;
-/// Of a short name with a full one, in the whole draft. Each takes some microseconds.
-const MOST_COMPARISONS: usize = 100_000;
+/// A shorter quotation in a paragraph that speaks of no case is a term.
+const LEAST_QUOTED_WORDS: usize = 4;
+/// For each citation that a draft may have. A quotation counts once for each parallel citation, since it is answered under each.
+const MOST_QUOTATIONS_EACH: usize = 4;
 
 pub struct Draft {
     /// In order.
     pub citations: Vec<Citation>,
     /// In order.
     pub unchecked: Vec<(Range<u32>, Unchecked)>,
+    /// The names that stand before no citation. Each must be that of a case which is found.
+    pub names: Vec<UncitedName>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Unchecked {
-    /// A case that is cited in no reporter, or a `supra` that follows no case of its name.
+    /// What may be a case's citation, and can't be looked up.
     Citation,
-    /// A quotation that is attributed to no case, or has no closing mark.
+    /// What may be a page or a year of a citation.
+    Number,
+    /// A quotation that is attributed to no case, or lacks a mark.
     Quotation,
+    /// A quotation of a statute, a rule or the record, or a mere term.
+    OtherSource,
+}
+
+pub struct UncitedName {
+    /// In code points.
+    pub place: Range<u32>,
+    pub text: String,
+    given: GivenName,
+}
+
+impl UncitedName {
+    pub fn is_of(&self, title: &str) -> bool {
+        self.given.fit(title) == Fit::Yes
+    }
 }
 
 /// One reference to a case. Parallel citations are one each.
@@ -49,8 +72,13 @@ pub struct Citation {
     pub target: Target,
     /// The case must have each: that of a short form, and that of its full citation.
     pub names: Vec<GivenName>,
-    pub pin: Option<Pin>,
-    pub year: Option<i16>,
+    /// If it has none: those nearby that it may go with. The case must have one.
+    pub hints: Vec<GivenName>,
+    /// It is of the same decision as the one before.
+    pub is_parallel: bool,
+    /// These two have their places too.
+    pub pin: Option<(Pin, Range<u32>)>,
+    pub year: Option<(i16, Range<u32>)>,
     /// In order.
     pub quotations: Vec<Arc<Quotation>>,
 }
@@ -86,155 +114,118 @@ pub(crate) fn split_citation(citation: &str) -> Option<(&str, u32)> {
     Some((volume.trim_end_matches([' ', ',']), citation[volume.len()..].parse().ok()?))
 }
 
-/// A volume's letters and digits. `5 U.S. (1 Cranch)` is two volumes.
-fn keys(volume: &str) -> impl Iterator<Item = String> {
-    let key =
-        |part: &str| part.chars().filter(char::is_ascii_alphanumeric).collect::<String>().to_lowercase();
-    volume.split('(').map(key)
-}
-
-/// Resolves each mention by those before it.
-struct Reader<'a> {
-    prose: &'a Prose,
-    mentions: &'a [Mention],
+/// What is made of a draft's mentions and quotations, so far.
+struct Account<'a> {
     outline: &'a Outline<'a>,
-    loose_names: &'a [Name],
-    /// One for each mention so far.
-    read: Vec<Option<Citation>>,
-    /// The full citations of each volume, as places among the mentions.
-    volumes: HashMap<String, Vec<usize>>,
-    /// Those that have a name of their own.
-    named: Vec<usize>,
-    /// What an `Id.` would mean.
-    last: Option<usize>,
-    comparisons: Cell<usize>,
+    read: Vec<Read>,
+    cover: Vec<Cover>,
+    unchecked: Vec<(Range<u32>, Unchecked)>,
 }
 
-impl Reader<'_> {
-    fn read_next(&mut self) {
-        let place = self.read.len();
-        let mention = &self.mentions[place];
-        let citation = self.citation(place, mention);
-        if let (Form::Full(written), Some(_)) = (&mention.form, &citation) {
-            let volume = split_citation(written).map_or("", |it| it.0);
-            keys(volume).for_each(|key| self.volumes.entry(key).or_default().push(place));
-            self.named.extend(mention.name.is_some().then_some(place));
-        }
-        if self.outline.owners[place].is_none() && !self.outline.is_quoted(place) && !mention.is_parallel {
-            self.last = Some(place);
-        }
-        self.read.push(citation);
+impl Account<'_> {
+    fn cover(&mut self, bytes: &Range<usize>, cover: Cover) {
+        self.outline.prose.points(bytes).for_each(|point| self.cover[point] = cover);
     }
 
-    fn citation(&self, place: usize, mention: &Mention) -> Option<Citation> {
-        let before = place.checked_sub(1).and_then(|last| self.read[last].as_ref());
-        let names = match before {
-            Some(before) if mention.is_parallel => before.names.clone(),
-            _ => Vec::from_iter(mention.name.iter().map(|name| name.given.clone())),
-        };
-        let own = Citation {
-            place: self.prose.place(&mention.bytes),
-            text: self.prose.text[mention.bytes.clone()].replace('\n', " "),
-            target: Target::Unknown,
-            names,
-            pin: mention.pin.clone(),
-            year: mention.year,
-            quotations: Vec::new(),
-        };
-        let earlier = match &mention.form {
-            Form::Full(written) => {
-                let spoken = self.name_in_sentence(place).filter(|_| own.names.is_empty());
-                let names = own.names.iter().chain(spoken).cloned().collect();
-                return Some(Citation {
-                    text: written.clone(),
-                    target: Target::Cited(written.clone()),
-                    names,
-                    ..own
-                });
+    fn list(&mut self, bytes: &Range<usize>, kind: Unchecked) {
+        self.unchecked.push((self.outline.prose.place(bytes), kind));
+    }
+
+    fn mention(&mut self, place: usize, mention: &Mention) {
+        match (&self.read[place].meaning, &mention.form) {
+            (Meaning::Case(_), _) => {
+                mention.name.iter().for_each(|name| self.cover(&name.bytes, Cover::Name));
+                mention.year.iter().for_each(|year| self.cover(&year.1, Cover::Case));
+                self.cover(&(mention.core.start..mention.bytes.end), Cover::Case);
             }
-            Form::Short(volume) => match self.in_volume(volume, mention) {
-                Some(earlier) => earlier,
-                None => {
-                    let page = |pin: &Pin| Target::Page { volume: volume.clone(), page: pin.first_page() };
-                    return Some(Citation { target: own.pin.as_ref().map_or(Target::Unknown, page), ..own });
-                }
-            },
-            Form::Supra => {
-                let name = mention.name.as_ref()?;
-                let words = self.prose.text[name.bytes.clone()].split(' ');
-                let word = words.max_by_key(|word| word.len())?.trim_end_matches([',', '.']);
-                let is_meant = |&it: &usize| {
-                    let own = &self.mentions[it];
-                    self.prose.text[own.bytes.start..self.mentions[self.outline.last_parallel(it)].tail_end]
-                        .contains(word)
-                        && self.is_called(it, name)
-                };
-                self.comparisons.update(|count| count + self.named.len() / 100);
-                let named = self.named.iter().rev().copied().filter(is_meant);
-                match self.likeliest(Vec::from_iter(named.take(8)), mention.pin.as_ref()) {
-                    Some(earlier) => earlier,
-                    None => return name.is_full.then_some(own),
-                }
+            (Meaning::OtherSource, Form::Id) => self.cover(&mention.core, Cover::Settled),
+            // The detector judges these by itself. An unreported case is listed with the uncited names.
+            (_, Form::Other | Form::Unreported) => {}
+            (_, Form::Supra) if mention.name.is_none() => {}
+            _ if self.outline.is_quoted(place) => {}
+            _ => {
+                self.cover(&mention.bytes, Cover::Settled);
+                self.list(&mention.bytes, Unchecked::Citation);
             }
-            Form::Id if self.outline.is_quoted(place) => return None,
-            Form::Id if self.outline.owners[place].is_some() => place - 1,
-            Form::Id => self.last?,
-            Form::Unreported | Form::Other => return None,
-        };
-        let Citation { text, target, mut names, pin, .. } = self.read[earlier].clone()?;
-        // `Ibid.` and a bare `Id.` mean the same page too.
-        let is_same_page = mention.form == Form::Id && !mention.has_odd_pin;
-        let pin = own.pin.or(pin.filter(|_| is_same_page));
-        // Both parties of a repeated name must be right, though one is enough to tell which case is meant.
-        let is_full = mention.name.as_ref().is_some_and(|name| name.is_full);
-        if is_full || names.is_empty() {
-            names.extend(own.names);
         }
-        Some(Citation { text, target, names, pin, ..own })
     }
 
-    /// As in `In Miranda v. Arizona, the Court required warnings. 384 U.S. 436.`, or in `384 U.S. 436 (Miranda v. Arizona)`.
-    fn name_in_sentence(&self, place: usize) -> Option<&GivenName> {
-        let start = self.mentions[place].bytes.start;
-        let floor = place.checked_sub(1).map_or(0, |last| self.mentions[last].bytes.end);
-        let sentences = self.outline.sentences_in(floor..start.saturating_sub("See, e. g., ".len()));
-        let floor = sentences.last().copied().unwrap_or(floor);
-        let next =
-            |from: usize| self.loose_names.get(self.loose_names.partition_point(|it| it.bytes.start < from));
-        let end = self.mentions[self.outline.last_parallel(place)].bytes.end;
-        let follows = |name: &&Name| {
-            matches!(self.prose.text[end..name.bytes.start].trim(), "," | "(" | ":" | "-" | "–" | "—")
+    /// Returns how many citations got it.
+    fn quotation(&mut self, marked: &Range<usize>) -> usize {
+        let Outline { prose, mentions, .. } = *self.outline;
+        self.cover(marked, Cover::Settled);
+        let words = prose.text[marked.clone()].trim_matches(quotes::MARKS).trim();
+        let words = quotes::without_single_marks(&prose.text[marked.clone()]).unwrap_or(words);
+        if !words.contains(char::is_alphanumeric) {
+            return 0;
+        }
+        let start = words.as_ptr().addr() - prose.text.as_ptr().addr();
+        let bytes = start..start + words.len();
+        let source = self.outline.source_of(marked);
+        let meaning = source.as_ref().map(|it| &self.read[it.mention].meaning);
+        let (Some(source), Some(Meaning::Case(_))) = (&source, meaning) else {
+            let is_case = |place: usize| !matches!(self.read[place].meaning, Meaning::OtherSource);
+            let is_other = match meaning {
+                Some(Meaning::OtherSource) => {
+                    source.as_ref().is_some_and(|it| it.is_direct)
+                        || !self.outline.may_quote_case(marked, is_case)
+                }
+                Some(_) => false,
+                None if words.split([' ', '\n']).nth(LEAST_QUOTED_WORDS - 1).is_none()
+                    && !self.outline.is_near_case(marked, is_case) =>
+                {
+                    true
+                }
+                None => self.outline.follows_law(marked) && !self.outline.may_quote_case(marked, is_case),
+            };
+            let inside = mentions.partition_point(|it| it.core.start < marked.start)
+                ..mentions.partition_point(|it| it.core.start < marked.end);
+            let is_other = is_other && !mentions[inside].iter().any(Mention::is_reported);
+            self.list(&bytes, if is_other { Unchecked::OtherSource } else { Unchecked::Quotation });
+            return 0;
         };
-        let name = next(end).filter(follows).or(next(floor).filter(|name| name.bytes.end <= start));
-        name.map(|name| &name.given)
-    }
-
-    /// Whether the full citation at `place` has this name, or gives it as in `(Brown II)`.
-    fn is_called(&self, place: usize, name: &Name) -> bool {
-        self.comparisons.update(|count| count + 1);
-        let text = &self.prose.text;
-        let first = (0..=place).rev().find(|&it| !self.mentions[it].is_parallel).unwrap_or(place);
-        let last = &self.mentions[self.outline.last_parallel(place)];
-        let closed = format!("{})", &text[name.bytes.clone()]);
-        let title = self.mentions[first].name.as_ref().map(|own| &text[own.bytes.clone()]);
-        title.is_some_and(|title| name.given.fits(title))
-            || text[last.bytes.end..last.tail_end].replace(['"', '”'], "").contains(&closed)
-    }
-
-    fn in_volume(&self, volume: &str, mention: &Mention) -> Option<usize> {
-        let all = keys(volume).find_map(|key| self.volumes.get(&key))?;
-        let all = all.iter().rev().take(MOST_ANTECEDENTS).copied();
-        let is_meant = |&it: &usize| mention.name.as_ref().is_none_or(|name| self.is_called(it, name));
-        self.likeliest(all.filter(is_meant).collect(), mention.pin.as_ref())
-    }
-
-    /// Of full citations, the latest first: the one that begins closest before the pin, or else the latest.
-    fn likeliest(&self, places: Vec<usize>, pin: Option<&Pin>) -> Option<usize> {
-        let distance = |&place: &usize| {
-            let (_, first_page) = split_citation(&self.read[place].as_ref()?.text)?;
-            Some((pin?.first_page().checked_sub(first_page)?, std::cmp::Reverse(place)))
+        let last = last_parallel(mentions, source.mention);
+        // The remark may stand after the quotation, or after the citation.
+        let remarks_after = |from: usize, mut end: usize| {
+            end += prose.text[end..].bytes().take(200).position(|sign| b".;".contains(&sign)).unwrap_or(0);
+            says_citations_omitted(&prose.text[from..prose.text.floor_char_boundary(end)])
         };
-        places.iter().filter_map(distance).min().map(|(_, place)| place.0).or(places.first().copied())
+        let omits_citations = remarks_after(marked.start, marked.end)
+            || remarks_after(mentions[last].bytes.end, mentions[last].tail_end);
+        let pattern = Pattern::new(&prose.wrapped(bytes.clone()), omits_citations);
+        let quotation = Arc::new(Quotation { place: prose.place(&bytes), is_sure: source.is_sure, pattern });
+        for read in &mut self.read[source.mention..=last] {
+            if let Meaning::Case(citation) = &mut read.meaning {
+                citation.quotations.push(quotation.clone());
+            }
+        }
+        last + 1 - source.mention
+    }
+
+    /// Lists each `Id.` that may mean one of the `unread` authorities, and its quotations. They are where those begin, in order.
+    fn doubt_ids(&mut self, unread: &[u32]) {
+        let Outline { prose, mentions, .. } = *self.outline;
+        for (place, mention) in mentions.iter().enumerate() {
+            let Some(earlier) = self.read[place].antecedent else { continue };
+            let has_unread = |from: usize, to: usize| {
+                let Range { start, end } = prose.place(&(from.saturating_sub(1).min(to)..to + 1));
+                unread.get(unread.partition_point(|&at| at < start)).is_some_and(|&at| at < end - 1)
+            };
+            let (from, to) = (mentions[earlier].tail_end, mention.bytes.start);
+            let is_crossed = match [from - 1, to].map(|at| prose.note_at(at).map(|it| &prose.notes[it])) {
+                [None, Some(note)] => {
+                    has_unread(from, note.call.saturating_sub(1)) || has_unread(note.words.start, to)
+                }
+                _ => has_unread(from, to),
+            };
+            if (is_crossed || self.read[earlier].citation().is_none())
+                && let Meaning::Case(citation) = std::mem::take(&mut self.read[place].meaning)
+            {
+                self.unchecked.push((citation.place, Unchecked::Citation));
+                self.unchecked
+                    .extend(citation.quotations.iter().map(|it| (it.place.clone(), Unchecked::Quotation)));
+            }
+        }
     }
 }
 
@@ -242,72 +233,79 @@ impl Draft {
     /// It refuses more than `most` case citations, or a draft that would take many seconds.
     pub fn read(text: &str, most: usize) -> Result<Self, TooMany> {
         let prose = &Prose::of(text);
-        let (mentions, loose_names) = &mentions::all_in(prose);
-        let quotations = quotes::quoted(&prose.text);
-        if mentions.len() + quotations.len() > 20 * most {
+        let (mentions, laws, loose_names) = &mentions::all_in(prose);
+        let (terms, quotations): (Vec<_>, _) =
+            quotes::quoted(&prose.text).into_iter().partition(|it| quotes::defines_a_name(&prose.text, it));
+        if mentions.len() + loose_names.len() + quotations.len() > 20 * most {
             return Err(TooMany { most: 20 * most, what: "quotations and citations of any kind" });
         }
-        let outline = &Outline::new(prose, mentions, quotations);
-        let (read, volumes, named, comparisons) = Default::default();
-        let mut reader =
-            Reader { prose, mentions, outline, loose_names, read, volumes, named, last: None, comparisons };
+        let outline = &Outline::new(prose, mentions, laws, quotations);
+        let (read, cover) =
+            (reader::read(outline, loose_names, most)?, vec![Cover::Layout; text.chars().count()]);
+        let mut account = Account { outline, read, cover, unchecked: Vec::new() };
+        account.cover(&(0..prose.text.len()), Cover::Unread);
+        terms.iter().for_each(|term| account.cover(term, Cover::Settled));
         let mut count = 0;
-        while reader.read.len() < mentions.len() {
-            reader.read_next();
-            count += usize::from(reader.read.last().is_some_and(Option::is_some));
-            if count > most {
-                return Err(TooMany { most, what: "case citations" });
-            }
-            if reader.comparisons.get() > MOST_COMPARISONS {
+        for marked in &outline.quotations {
+            count += account.quotation(marked);
+            if count > MOST_QUOTATIONS_EACH * most {
                 return Err(TooMany {
-                    most: MOST_COMPARISONS,
-                    what: "pairs of citations that may be of one case",
+                    most: MOST_QUOTATIONS_EACH * most,
+                    what: "pairs of a quotation and its citation",
                 });
             }
         }
-        let mut read = reader.read;
-
-        let unreported = mentions.iter().zip(&read).filter_map(|(mention, citation)| {
-            let is_lost = mention.form == Form::Supra && mention.name.is_some() && citation.is_none();
-            (is_lost || mention.form == Form::Unreported).then_some(mention)
-        });
-        let mut unchecked =
-            Vec::from_iter(unreported.map(|it| (prose.place(&it.bytes), Unchecked::Citation)));
-        for marked in &outline.quotations {
-            let words = prose.text[marked.clone()].trim_matches(quotes::MARKS).trim();
-            let words = quotes::without_single_marks(&prose.text[marked.clone()]).unwrap_or(words);
-            if !words.contains(char::is_alphanumeric) {
-                continue;
+        let mut names = Vec::new();
+        for name in loose_names.iter().filter(|it| !sources::is_within(&outline.quotations, it.bytes.end - 1))
+        {
+            account.cover(&name.bytes, Cover::Name);
+            let next = mentions.partition_point(|it| it.bytes.start < name.bytes.start);
+            let is_unreported = mentions
+                .get(next)
+                .is_some_and(|it| it.form == Form::Unreported && it.bytes.start == name.bytes.start);
+            // The name in `Doe v. Roe, ___ U.S. ___, 161 S. Ct. 905` is tested with that citation.
+            let is_claimed =
+                mentions[next..].iter().skip(1).take(4).find(|it| it.form != Form::Other).is_some_and(|it| {
+                    it.is_reported()
+                        && it.name.is_none()
+                        && outline.sentences_in(name.bytes.end..it.bytes.start).is_empty()
+                });
+            if is_unreported && !is_claimed {
+                account.list(&name.bytes, Unchecked::Citation);
+                account.cover(&(name.bytes.end..mentions[next].tail_end), Cover::Settled);
+            } else {
+                let (place, text) = (prose.place(&name.bytes), prose.text[name.bytes.clone()].into());
+                names.push(UncitedName { place, text, given: name.given.clone() });
             }
-            let start = words.as_ptr().addr() - prose.text.as_ptr().addr();
-            let bytes = start..start + words.len();
-            let place = prose.place(&bytes);
-            let Some(source) = outline.source_of(marked).filter(|source| read[source.mention].is_some())
-            else {
-                let is_long = words.split([' ', '\n']).nth(LEAST_UNCHECKED_WORDS - 1).is_some();
-                unchecked.extend(is_long.then_some((place, Unchecked::Quotation)));
-                continue;
-            };
-            let last = outline.last_parallel(source.mention);
-            // The remark may stand after the quotation, or after the citation.
-            let mut end = mentions[last].tail_end.max(marked.end);
-            end += prose.text[end..].bytes().take(200).position(|sign| b".;".contains(&sign)).unwrap_or(0);
-            let remarks =
-                &prose.text[marked.start.min(mentions[last].bytes.end)..prose.text.floor_char_boundary(end)];
-            let pattern = Pattern::new(&prose.wrapped(bytes), says_citations_omitted(remarks));
-            let quotation = Arc::new(Quotation { place, is_sure: source.is_sure, pattern });
-            read[source.mention..=last]
-                .iter_mut()
-                .flatten()
-                .for_each(|it| it.quotations.push(quotation.clone()));
         }
-        let is_long = |bytes: &Range<usize>| {
-            prose.text[bytes.clone()].split(' ').nth(LEAST_UNCHECKED_WORDS - 1).is_some()
-        };
-        let unclosed = outline.unclosed().into_iter().filter(is_long);
-        unchecked.extend(unclosed.map(|bytes| (prose.place(&bytes), Unchecked::Quotation)));
+        mentions.iter().enumerate().for_each(|(place, mention)| account.mention(place, mention));
+
+        let mut unread = detector::unread(text, &account.cover);
+        unread.sort_by_key(|(place, _)| place.start);
+        account.doubt_ids(&Vec::from_iter(
+            unread.iter().filter(|it| it.1 == Shape::Authority).map(|it| it.0.start),
+        ));
+        let Account { read, mut unchecked, .. } = account;
+        unchecked.extend(unread.into_iter().map(|(place, shape)| match shape {
+            Shape::Authority => (place, Unchecked::Citation),
+            Shape::Number => (place, Unchecked::Number),
+            Shape::Quotation => (place, Unchecked::Quotation),
+        }));
         unchecked.sort_by_key(|(place, _)| place.start);
-        Ok(Self { citations: read.into_iter().flatten().collect(), unchecked })
+        unchecked.dedup_by(|next, kept| {
+            let is_joined = next.1 == kept.1 && next.0.start <= kept.0.end + 1;
+            kept.0.end = if is_joined { kept.0.end.max(next.0.end) } else { kept.0.end };
+            is_joined
+        });
+        if unchecked.len() > 20 * most {
+            return Err(TooMany { most: 20 * most, what: "quotations and citations of any kind" });
+        }
+        let cases = read
+            .into_iter()
+            .filter_map(|it| if let Meaning::Case(citation) = it.meaning { Some(*citation) } else { None });
+        let mut citations = Vec::from_iter(cases);
+        citations.sort_by_key(|it| it.place.start);
+        Ok(Self { citations, unchecked, names })
     }
 }
 

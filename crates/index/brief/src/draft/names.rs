@@ -1,10 +1,11 @@
 //! Finds where a case's name begins and ends in prose.
 
-use std::ops::Range;
+use std::{ops::Range, sync::LazyLock};
 
+use regex::Regex;
 use tidemark_text::GivenName;
 
-use super::prose::Prose;
+use super::{prose::Prose, sheet::pattern};
 
 /// No party is written longer.
 const PARTY_BYTES: usize = 160;
@@ -36,6 +37,10 @@ const LEADS: &[&str] = &[
     "citing",
     "compare",
     "contra",
+    "construing",
+    "discussing",
+    "distinguishing",
+    "drawing",
     "e.g",
     "even",
     "finally",
@@ -48,7 +53,9 @@ const LEADS: &[&str] = &[
     "moreover",
     "neither",
     "nor",
+    "overruling",
     "quoting",
+    "relying",
     "see",
     "similarly",
     "since",
@@ -64,6 +71,8 @@ const LEADS: &[&str] = &[
     "yet",
 ];
 const ORDINALS: &[&str] = &["first", "second", "third", "fourth", "fifth", "further", "instead", "next"];
+/// With a comma, these end the words before a name: `under the Sherman Act, Smith v. Jones`.
+const LAWS: &[&str] = &["act", "amendment", "amendments", "clause", "clauses", "constitution"];
 /// A party has a comma before these.
 const ENDINGS: &[&str] = &[
     "co", "corp", "et", "etc", "inc", "jr", "l.l.c", "l.p", "llc", "llp", "lp", "ltd", "n.a", "p.c", "s.a",
@@ -89,6 +98,8 @@ const SUBJECTS: &[&str] = &[
 ];
 const OPENING_SIGNS: [char; 6] = ['(', '"', '“', '[', '`', '‘'];
 const MATTERS: [&str; 5] = ["In re ", "In Re ", "Ex parte ", "Ex Parte ", "Matter of "];
+/// These stand before the `v.` of the draft's own caption.
+const ROLES: &[&str] = &["appellant", "appellee", "plaintiff", "petitioner", "respondent"];
 
 #[derive(Clone)]
 pub struct Name {
@@ -148,14 +159,16 @@ fn party_start(prose: &Prose, tokens: &[Token<'_>]) -> Option<usize> {
     while let [.., before, own] = &tokens[..=first] {
         let is_aside = |token: &Token<'_>| token.text.starts_with('(') && token.text.ends_with(')');
         let unopened = Token { text: before.text.trim_start_matches(OPENING_SIGNS), ..*before };
-        let is_broken =
-            prose.may_continue_word(before.start) && first > 1 && tokens[first - 2].may_be_in_name();
+        let is_broken = prose.may_continue_word(before.start)
+            && before.text.chars().all(char::is_alphabetic)
+            && first > 1
+            && tokens[first - 2].may_be_in_name();
         let has_comma = before.text.ends_with(',') && !own.is(ENDINGS);
         let has_stop = prose.begins_sentence(own.start)
             && !own.is(ENDINGS)
             && before.text.strip_suffix('.').is_some_and(|word| !GivenName::is_abbreviation(word));
         let goes_on = (unopened.may_be_in_name() || (is_broken && !before.is(LEADS) && !before.is_versus()))
-            && !(has_comma && (before.text.ends_with("ly,") || before.is(ORDINALS)))
+            && !(has_comma && (before.text.ends_with("ly,") || before.is(ORDINALS) || before.is(LAWS)))
             && !(has_stop
                 && (before.text.len() > ABBREVIATION_BYTES || !before.text.starts_with(char::is_uppercase)))
             && (!own.text.starts_with(OPENING_SIGNS) || is_aside(own))
@@ -204,35 +217,32 @@ fn versus(prose: &Prose, before: &[Token<'_>], second: Range<usize>) -> Option<N
     Some(Name { bytes: first.start..second.end, given, is_full: true })
 }
 
-/// Without what may stand between a name and its citation: `supra`, a year or a docket number.
-fn name_end(text: &str) -> usize {
-    let text = text.trim_end_matches([',', ' ', '\n']);
-    let mut near = &text[text.ceil_char_boundary(text.len().saturating_sub(60))..];
-    let start = text.len() - near.len();
-    near = near.trim_end_matches('(').trim_end_matches([',', ' ']);
-    near = near.strip_suffix("supra").unwrap_or(near).trim_end_matches([',', ' ']);
-    if let Some((before, _)) = near
-        .strip_suffix(')')
-        .and_then(|it| it.rsplit_once(" ("))
-        .filter(|it| it.1.ends_with(|last: char| last.is_ascii_digit()))
-    {
-        near = before.trim_end_matches(',');
-    }
-    let docket = near.rsplit_once(", No").filter(|(_, number)| number.starts_with(['.', 's']));
-    start + docket.map_or(near, |(before, _)| before).len()
+/// What may stand between a name and its citation: `supra`, a year, a docket number, or a short name in marks.
+static BETWEEN: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?:, (?:(?:Case|Civ\.|Civil|Civ\. A\.|Civil Action|C\.A\.) )?Nos?\.(?:,? [A-Z]{0,4}\.?[\w:()–-]*[0-9][\w:()–-]*| [A-Z]\w{0,4}\.?)+)?",
+        r#"(?: \((?:hereinafter,? )?["“][^()]*\)| \(hereinafter [^()]*\)| \(\w+ [IVX]+\))?"#,
+        r"(?:,? \((?:[^()]*[ .])?([0-9]{4})\))?[, ]*(?:supra)?[, \n]*[(\[]?$",
+    ))
+});
+
+/// The end of the name that leads to what follows this text, and the bytes of a year between the two.
+pub fn name_end(text: &str) -> (usize, Option<Range<usize>>) {
+    let found = BETWEEN.captures_at(text, text.ceil_char_boundary(text.len().saturating_sub(120)));
+    found.map_or((text.len(), None), |it| (it.get_match().start(), it.get(1).map(|year| year.range())))
 }
 
 /// The name that leads to the citation at `citation`, and begins at `floor` or later.
 pub fn before(prose: &Prose, floor: usize, citation: usize) -> Option<Name> {
     let text = &prose.text;
-    let end = name_end(&text[..citation]);
+    let end = name_end(&text[..citation]).0.max(floor.min(citation));
     let tokens = tokens_before(text, floor, end);
     let last = tokens.last()?;
     let is_capital_versus = |token: &Token<'_>| ["V.", "VS.", "Vs."].contains(&token.text);
     let may_be_in_name = |token: &Token<'_>| {
         token.may_be_in_name()
             || (token.is(INNER_WORDS) && token.text.starts_with(char::is_lowercase))
-            || prose.may_continue_word(token.start)
+            || (prose.may_continue_word(token.start) && !token.text.contains(['"', '”']))
     };
     if let Some(at) = tokens.iter().rposition(Token::is_versus).or(tokens.iter().rposition(is_capital_versus))
         && let party @ [first, ..] = &tokens[at + 1..]
@@ -243,12 +253,12 @@ pub fn before(prose: &Prose, floor: usize, citation: usize) -> Option<Name> {
     let matter = MATTERS.iter().filter_map(|lead| {
         let at = tokens[0].start + text[tokens[0].start..end].rfind(lead)?;
         let party = at + lead.len();
-        tokens.iter().all(|token| token.start < party || token.may_be_in_name()).then_some((at, party))
+        tokens.iter().all(|token| token.start < party || may_be_in_name(token)).then_some((at, party))
     });
     if let Some((start, party)) = matter.max() {
         return Some(Name {
             bytes: start..end,
-            given: GivenName::of_parties(&text[party..end], None)?,
+            given: GivenName::of_matter(&text[party..end])?,
             is_full: true,
         });
     }
@@ -272,22 +282,37 @@ pub fn before(prose: &Prose, floor: usize, citation: usize) -> Option<Name> {
     Some(Name { bytes: start..end, given: GivenName::of_parties(name, None)?, is_full: false })
 }
 
-/// The names with a `v.` in these bytes, which have no citation.
+static SIGN: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r" (vs?\.?) |(?-u:\b)(?:[Ii]n [Rr]e|Ex [Pp]arte|Matter of) (?:the )?"));
+
+/// The names with a `v.`, an `In re` or the like in these bytes, which have no citation.
 pub fn within(prose: &Prose, bytes: Range<usize>) -> impl Iterator<Item = Name> {
     let text = &prose.text;
-    let signs = text[bytes.clone()].match_indices(" v. ").map(move |(at, _)| bytes.start + at);
-    signs.filter_map(move |sign| {
-        let start = sign + " v. ".len();
-        let after = tokens(text, start..text.floor_char_boundary(start + PARTY_BYTES).min(bytes.end));
+    SIGN.captures_iter(&text[bytes.clone()]).filter_map(move |found| {
+        let (sign, start) = (bytes.start + found.get_match().start(), bytes.start + found.get_match().end());
+        let limit = text
+            .floor_char_boundary(start + PARTY_BYTES)
+            .min(bytes.end)
+            .min(prose.paragraph_around(start).end);
+        let after = tokens(text, start..limit.max(start));
         let goes_on = |pair: &&[Token<'_>]| {
             pair[1].may_be_in_name()
                 && !pair[1].text.starts_with('(')
+                && !pair[0].text.ends_with([')', ';', ':'])
                 && (pair[1].is(ENDINGS)
                     || !(pair[0].text.ends_with(',') || prose.begins_sentence(pair[1].start)))
         };
         let party = after.get(..=after.windows(2).take_while(goes_on).count())?;
         let last = party.iter().rfind(|token| !token.is_small())?;
         let end = last.start + last.text.trim_end_matches([',', ';', ':', ')']).len();
-        versus(prose, &tokens_before(text, bytes.start, sign), start..end)
+        let has_capital = !text[start..].starts_with(char::is_lowercase);
+        let Some(written) = found.get(1) else {
+            let given = GivenName::of_matter(&text[start..end]).filter(|_| has_capital)?;
+            return Some(Name { bytes: sign..end, given, is_full: true });
+        };
+        let before = tokens_before(text, bytes.start, sign);
+        let lead = before.last()?.text.to_lowercase();
+        let is_name = written.as_str() == "v." || (has_capital && before.last()?.may_be_in_name());
+        versus(prose, &before, start..end).filter(|_| is_name && !ROLES.iter().any(|it| lead.contains(it)))
     })
 }

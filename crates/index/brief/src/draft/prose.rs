@@ -2,10 +2,17 @@
 
 use std::ops::Range;
 
+use foldhash::HashMap;
 use tidemark_text::{Mark, Words};
+
+use super::sheet::{PARAGRAPH_END, Sheet};
 
 /// Stands where a hyphen broke a word at a line's end, which may also be the hyphen of `well-known`.
 const SOFT_HYPHEN: char = '\u{ad}';
+
+/// The words that a running head has in lower case, even if it is printed only once.
+const HEADING_WORDS: &[&str] =
+    &["al", "as", "concurring", "dissenting", "et", "in", "judgment", "of", "part", "the", "v"];
 
 #[derive(Default)]
 pub struct Prose {
@@ -14,15 +21,25 @@ pub struct Prose {
     /// For each byte of `text`, the code point of the draft that it comes from.
     points: Vec<u32>,
     pub paragraphs: Vec<Paragraph>,
+    /// In the order of their words.
+    pub notes: Vec<Note>,
+    /// The places of those that are called, in the order of their calls.
+    called: Vec<usize>,
     /// The bytes at which sentences begin, in order.
     sentences: Vec<usize>,
     /// Those at which a line begins in lower case. Some PDF readers drop the hyphen of a word that is broken there.
     wraps: Vec<usize>,
 }
 
+pub struct Note {
+    pub words: Range<usize>,
+    /// The byte before which it is called. Failing that, the end of its page's text.
+    pub call: usize,
+}
+
 pub struct Paragraph {
     pub bytes: Range<usize>,
-    /// Of its first line.
+    /// The least of its lines'.
     pub indent: usize,
     /// It is set off with `>`, as in Markdown and mail.
     pub is_marked: bool,
@@ -53,11 +70,31 @@ fn layout(draft: &str) -> (Vec<Range<usize>>, Vec<usize>) {
     }
     // What is in brackets may be the writer's, and a reporter's own name belongs to its citation.
     asides.retain(|run| !draft[..run.start].ends_with(['[', ']', '(']));
+    // The numbers of `Tier2` and `ROA.123` may be no call, and words that no other page has may be no running head.
+    let letters = |line: &str| line.replace(|it: char| !it.is_alphabetic(), "");
+    let mut lines = HashMap::<String, usize>::default();
+    draft.lines().for_each(|line| *lines.entry(letters(line)).or_default() += 1);
+    let is_prose = |line: &str| {
+        let is_own = |word: &str| {
+            word.starts_with(char::is_lowercase)
+                && !HEADING_WORDS.contains(&word.trim_end_matches([':', '.', ',']))
+        };
+        line.split(' ').any(is_own) && lines.get(&letters(line)) == Some(&1)
+    };
+    asides.retain(|run| {
+        let before = &draft[..run.start];
+        let is_glued = (before.ends_with(char::is_alphabetic)
+            || before.strip_suffix('.').is_some_and(|it| it.ends_with(char::is_uppercase)))
+            && draft[run.clone()].starts_with(char::is_numeric);
+        !is_glued && !draft[run.clone()].lines().any(is_prose)
+    });
     (asides, paragraphs)
 }
 
 impl Prose {
-    pub fn of(draft: &str) -> Self {
+    pub fn of(whole_draft: &str) -> Self {
+        let sheet = Sheet::of(whole_draft);
+        let draft = &*sheet.text;
         let (asides, starts) = layout(draft);
         let mut prose = Self::default();
         let (mut asides, mut starts) = (asides.iter().peekable(), starts.into_iter().peekable());
@@ -66,13 +103,15 @@ impl Prose {
         let (mut indent, mut is_marked) = (0, false);
         // The last place at which a line began: in the prose, and with its indent and mark.
         let mut line = (0, 0, false);
-        let mut breaks = Vec::new();
-        for ((at, character), point) in draft.char_indices().zip(0..) {
+        let (mut breaks, mut must_break) = (Vec::<(usize, usize, bool)>::new(), false);
+        for (at, character) in draft.char_indices() {
+            let point = sheet.points[at];
             while asides.next_if(|run| run.end <= at).is_some() {}
             let is_first = has_line_end || prose.text.is_empty();
             let is_ellipsis = || draft[at..].starts_with("* *") || draft[..at].ends_with("* ");
             match character {
-                '\n' | '\r' | '\x0c' | '\u{2029}' => {
+                '\n' | '\r' | '\x0c' | PARAGRAPH_END => {
+                    must_break |= character == PARAGRAPH_END;
                     (has_space, has_line_end, indent, is_marked) = (true, true, 0, false);
                 }
                 _ if character.is_whitespace() => {
@@ -86,7 +125,8 @@ impl Prose {
                     has_aside = true
                 }
                 _ => {
-                    has_space |= character.is_uppercase() && prose.text.ends_with(" v.");
+                    has_space |= character.is_uppercase()
+                        && (prose.text.ends_with(" v.") || prose.text.ends_with(';'));
                     if !((has_line_end || has_aside) && character.is_lowercase() && prose.join_broken_word())
                         && has_space
                         && !prose.text.is_empty()
@@ -97,22 +137,73 @@ impl Prose {
                             .extend((has_line_end && character.is_lowercase()).then_some(prose.text.len()));
                     }
                     if is_first {
+                        // Markdown lets a block's sentence run on with no mark.
+                        must_break |= if is_marked { !line.2 } else { line.2 && !character.is_lowercase() };
                         line = (prose.text.len(), indent, is_marked);
                     }
+                    let has_aside_first = has_aside;
                     (has_space, has_line_end, has_aside) = (false, false, false);
-                    let mut begins = prose.text.is_empty();
+                    let mut begins = std::mem::take(&mut must_break) || prose.text.is_empty();
                     while starts.next_if(|&start| start <= at).is_some() {
                         begins = true;
                     }
                     if begins && breaks.last() != Some(&line) {
                         breaks.push(line);
+                    } else if let Some(own) = breaks.last_mut().filter(|_| is_first && !has_aside_first) {
+                        own.1 = own.1.min(indent);
                     }
                     prose.push(character, point);
                 }
             }
         }
         prose.part(&breaks);
+        prose.place_notes(&sheet);
         prose
+    }
+
+    fn place_notes(&mut self, sheet: &Sheet) {
+        let kept = self.text.char_indices().filter(|it| !it.1.is_whitespace());
+        let mut kept = Vec::from_iter(kept.map(|(at, own)| (self.points[at], at..at + own.len_utf8())));
+        kept.sort_by_key(|it| it.0);
+        let split = |point: u32| kept.split_at(kept.partition_point(|it| it.0 < point));
+        let mut all = Vec::from_iter(sheet.notes.iter().filter_map(|note| {
+            let (first, last) = (split(note.words.start).1.first()?, split(note.words.end).0.last()?);
+            let call = split(note.call).0.last().map_or(0, |it| it.1.end);
+            (first.0 <= last.0 && first.1.start < last.1.end)
+                .then_some((Note { words: first.1.start..last.1.end, call }, note.is_called))
+        }));
+        all.sort_by_key(|it| it.0.words.start);
+        self.called = (0..all.len()).filter(|&it| all[it].1).collect();
+        self.called.sort_by_key(|&it| all[it].0.call);
+        self.notes = all.into_iter().map(|it| it.0).collect();
+    }
+
+    /// The place of the note that has this byte.
+    pub fn note_at(&self, at: usize) -> Option<usize> {
+        let place = self.notes.partition_point(|it| it.words.start <= at).checked_sub(1)?;
+        (at < self.notes[place].words.end).then_some(place)
+    }
+
+    /// The first that is called at this byte or later.
+    pub fn note_called_from(&self, at: usize) -> Option<&Note> {
+        Some(&self.notes[*self.called.get(self.called.partition_point(|&it| self.notes[it].call < at))?])
+    }
+
+    pub fn paragraph_around(&self, at: usize) -> Range<usize> {
+        let before = &self.paragraphs[..self.paragraphs.partition_point(|it| it.bytes.start <= at)];
+        before.last().map_or(0..0, |it| it.bytes.clone())
+    }
+
+    pub fn paragraph_start(&self, at: usize) -> usize {
+        self.paragraph_around(at).start
+    }
+
+    /// The code points of the draft that these bytes come from, one by one. A space has none of its own.
+    pub fn points(&self, bytes: &Range<usize>) -> impl Iterator<Item = usize> {
+        bytes
+            .clone()
+            .filter(|&at| !self.text.as_bytes()[at].is_ascii_whitespace())
+            .map(|at| self.points[at] as usize)
     }
 
     fn push(&mut self, character: char, point: u32) {
@@ -174,6 +265,7 @@ impl Prose {
 
     /// The code points of the draft that these bytes, of which there must be some, come from.
     pub fn place(&self, bytes: &Range<usize>) -> Range<u32> {
-        self.points[bytes.start]..self.points[bytes.end - 1] + 1
+        let [first, last] = [bytes.start, bytes.end - 1].map(|at| self.points[at]);
+        first.min(last)..first.max(last) + 1
     }
 }

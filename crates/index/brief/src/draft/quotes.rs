@@ -46,12 +46,24 @@ pub fn quoted(text: &str) -> Vec<Range<usize>> {
     all
 }
 
-/// The places of the double marks that surely open a quotation, whether or not any closes it.
-pub fn openings(text: &str) -> impl Iterator<Item = usize> {
-    let opens = |&(at, mark): &(usize, char)| {
-        ['"', '“', '„'].contains(&mark) && facing(text, at, mark) == Facing::Opens
-    };
-    text.char_indices().filter(opens).map(|(at, _)| at)
+/// Whether these marked words only give something a short name, as in `(the “Act”)` or `(hereinafter “Venn II”)`.
+pub fn defines_a_name(text: &str, marked: &Range<usize>) -> bool {
+    const MOST_WORDS: usize = 5;
+    let before = &text[text.ceil_char_boundary(marked.start.saturating_sub(300))..marked.start];
+    let Some((earlier, lead)) = before.rsplit_once(['(', '[']) else { return false };
+    let leads = ["", "a", "collectively", "hereafter", "hereinafter", "the", "together"];
+    let name = text[marked.clone()].trim_matches(MARKS).trim_matches(SINGLE_MARKS);
+    let words = Vec::from_iter(name.split(' ').take(MOST_WORDS + 1));
+    // In a citation's parenthesis, other words may be the case's.
+    let follows_citation = earlier.trim_end().ends_with(|it: char| it.is_ascii_digit() || ")]".contains(it));
+    text[marked.end..].starts_with([')', ']'])
+        && lead.split([' ', ',']).all(|word| leads.contains(&word))
+        && words.len() <= MOST_WORDS
+        && words.iter().all(|word| !word.starts_with(char::is_lowercase) || *word == "of")
+        && (!follows_citation
+            || !lead.is_empty()
+            || earlier.contains(words[0])
+            || (words.len() == 1 && !name.contains(char::is_lowercase)))
 }
 
 pub const SINGLE_MARKS: [char; 4] = ['\'', '‘', '’', '`'];
@@ -67,7 +79,7 @@ fn in_single_marks(text: &str) -> Vec<Range<usize>> {
         let (before, after) = (&text[..at], &text[at + mark.len()..]);
         let opens = (before.is_empty() || before.ends_with([' ', '\n', '(']))
             && mark != "’"
-            && after.starts_with(|it: char| it.is_alphabetic() || it == '[');
+            && after.starts_with(|it: char| it.is_alphabetic() || "[.…$".contains(it));
         if mark.trim().is_empty() || opens {
             all.extend(open.zip(after_plural.take()).map(|(start, end)| start..end));
             open = (!mark.trim().is_empty()).then_some(at);

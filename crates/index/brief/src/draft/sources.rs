@@ -2,13 +2,7 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
-
-use super::{
-    mentions::{Form, Mention},
-    prose::{Paragraph, Prose},
-    quotes::{MARKS, SINGLE_MARKS, openings},
-};
+use super::{blocks, mentions::Mention, prose::Prose};
 
 /// Longer ones first. The others say that the authority is not the source of what precedes.
 const SIGNALS: [(&str, Signal); 12] = [
@@ -27,10 +21,11 @@ const SIGNALS: [(&str, Signal); 12] = [
 ];
 /// A shorter quotation may be a term of art or an irony, unless its citation comes right after it.
 const LEAST_SURE_WORDS: usize = 4;
-const MOST_BLOCK_PARAGRAPHS: usize = 8;
+/// Of the mentions around a quotation that are looked at.
+const MOST_NEIGHBOURS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Signal {
+pub enum Signal {
     None,
     See,
     Other,
@@ -40,12 +35,16 @@ pub struct Source {
     /// A place among the mentions.
     pub mention: usize,
     pub is_sure: bool,
+    /// It follows at once with no signal, or has the quotation in its parentheses.
+    pub is_direct: bool,
 }
 
 /// A draft's mentions, and how they stand to its sentences and quotations.
 pub struct Outline<'a> {
-    prose: &'a Prose,
-    mentions: &'a [Mention],
+    pub prose: &'a Prose,
+    pub mentions: &'a [Mention],
+    /// Where the writer's sentences speak of a statute or a rule, in order.
+    laws: &'a [usize],
     /// With their marks, and in order.
     pub quotations: Vec<Range<usize>>,
     /// For each mention, the one in whose parentheses or later history it stands.
@@ -54,19 +53,12 @@ pub struct Outline<'a> {
     own: Vec<usize>,
     /// Where the writer's own sentences begin.
     sentences: Vec<usize>,
-    /// The words of each paragraph that begins as a note does, by its label.
-    notes: HashMap<&'a str, Range<usize>>,
-}
-
-/// The `3` of a text that begins with `[3]`, and what follows it.
-fn note_label(text: &str) -> Option<(&str, &str)> {
-    let inner = text.strip_prefix('[')?;
-    let digits = inner.bytes().take(4).take_while(u8::is_ascii_digit).count();
-    Some((&inner[..digits], inner[digits..].strip_prefix(']')?)).filter(|_| digits > 0)
+    /// Where the blocks begin that may be the writer's own words, in order.
+    unsure_blocks: Vec<usize>,
 }
 
 /// Where the signal before `at` begins, and which it is.
-fn signal_before(text: &str, mut at: usize) -> (usize, Signal) {
+pub fn signal_before(text: &str, mut at: usize) -> (usize, Signal) {
     let mut strongest = Signal::None;
     for _ in 0..3 {
         let before = text[..at].trim_end_matches([',', ' ']);
@@ -83,7 +75,7 @@ fn signal_before(text: &str, mut at: usize) -> (usize, Signal) {
 }
 
 /// Whether it has only signs, a note's number or a remark such as `(emphasis added)`.
-fn is_wordless(gap: &str) -> bool {
+pub fn is_wordless(gap: &str) -> bool {
     if gap.len() > 120 {
         return false;
     }
@@ -93,31 +85,53 @@ fn is_wordless(gap: &str) -> bool {
 }
 
 fn is_history(gap: &str) -> bool {
-    let words = ["aff", "rev", "cert.", "vacat", "overrul", "abrogat", "modif", "reh", "appeal", "supersed"];
+    let words = [
+        "aff", "rev", "cert", "vacat", "overrul", "abrogat", "modif", "reh", "appeal", "supersed", "lv",
+        "writ",
+    ];
     gap.len() < 60 && gap.strip_prefix(", ").is_some_and(|rest| words.iter().any(|it| rest.starts_with(it)))
 }
 
-fn is_within(ranges: &[Range<usize>], at: usize) -> bool {
+/// The last of the citations that are parallel to this one.
+pub fn last_parallel(mentions: &[Mention], place: usize) -> usize {
+    place + mentions[place + 1..].iter().take(16).take_while(|next| next.is_parallel).count()
+}
+
+/// Whether the mention is the subject of a sentence, as in `Miranda, 384 U.S. 436, held that`.
+pub fn runs_on(prose: &Prose, mentions: &[Mention], place: usize) -> bool {
+    let rest = &prose.text[mentions[last_parallel(mentions, place)].tail_end..];
+    let words = rest.trim_start_matches([',', ' ']);
+    words.starts_with(char::is_lowercase)
+        && !is_history(&rest[..rest.floor_char_boundary(20)])
+        && !["quot", "citing", "at ", "n.", "see ", "emphasis", "slip"].iter().any(|it| words.starts_with(it))
+}
+
+pub fn is_within(ranges: &[Range<usize>], at: usize) -> bool {
     ranges[..ranges.partition_point(|range| range.start < at)].last().is_some_and(|range| at < range.end)
 }
 
 impl<'a> Outline<'a> {
-    pub fn new(prose: &'a Prose, mentions: &'a [Mention], quotations: Vec<Range<usize>>) -> Self {
-        let note = |Paragraph { bytes, .. }: &Paragraph| {
-            note_label(&prose.text[bytes.clone()])
-                .map(|(label, words)| (label, bytes.end - words.len()..bytes.end))
-        };
-        let (notes, (owners, own, sentences)) =
-            (prose.paragraphs.iter().filter_map(note).collect(), Default::default());
-        let mut outline = Self { prose, mentions, quotations, owners, own, sentences, notes };
-        outline.add_blocks();
+    pub fn new(
+        prose: &'a Prose,
+        mentions: &'a [Mention],
+        laws: &'a [usize],
+        mut quotations: Vec<Range<usize>>,
+    ) -> Self {
+        let blocks = blocks::all_in(prose, mentions, &quotations);
+        let unsure_blocks = blocks.iter().filter(|it| !it.1).map(|it| it.0.start).collect();
+        let blocks = Vec::from_iter(blocks.into_iter().map(|it| it.0));
+        quotations.retain(|inner| !is_within(&blocks, inner.start + 1));
+        quotations.extend(blocks);
+        quotations.sort_by_key(|quotation| quotation.start);
+        let (owners, own, sentences) = Default::default();
+        let mut outline = Self { prose, mentions, laws, quotations, owners, own, sentences, unsure_blocks };
         let (quotations, owners) = (&outline.quotations, &mut outline.owners);
         let mut open = Vec::<usize>::new();
         for (place, mention) in mentions.iter().enumerate() {
             while open.pop_if(|owner| mentions[*owner].tail_end <= mention.bytes.start).is_some() {}
             let follows = |last: &usize| {
                 let gap = prose.text.get(mentions[*last].tail_end..mention.bytes.start);
-                gap.is_some_and(is_history)
+                gap.is_some_and(|gap| is_history(gap) || [", quoting ", ", citing "].contains(&gap))
             };
             owners.push(match place.checked_sub(1) {
                 Some(last) if mention.is_parallel => owners[last],
@@ -126,10 +140,14 @@ impl<'a> Outline<'a> {
             open.push(place);
         }
         outline.own =
-            (0..mentions.len()).filter(|&it| !is_within(quotations, mentions[it].bytes.start)).collect();
+            (0..mentions.len()).filter(|&it| !is_within(quotations, mentions[it].core.start)).collect();
 
         let cited = Vec::from_iter(mentions.iter().map(|mention| mention.bytes.clone()));
-        let is_led_quotation = |at: usize| prose.text[..at].ends_with(":\n") && is_within(quotations, at + 1);
+        let is_led_quotation = |at: usize| {
+            let lead = prose.text[..at].strip_suffix('\n');
+            lead.is_some_and(|it| it.ends_with(|last: char| last.is_lowercase() || ":,".contains(last)))
+                && is_within(quotations, at + 1)
+        };
         let starts = prose.sentences().iter().copied();
         let mut sentences = Vec::from_iter(
             starts
@@ -145,95 +163,14 @@ impl<'a> Outline<'a> {
         outline
     }
 
-    /// A block has no marks. It is set off or led to by a colon, and a bare citation follows it.
-    fn add_blocks(&mut self) {
-        let Self { prose, mentions, .. } = *self;
-        let (text, paragraphs) = (&prose.text, &prose.paragraphs);
-        let mut blocks = Vec::<Range<usize>>::new();
-        for (place, mention) in mentions.iter().enumerate().filter(|(_, it)| it.form != Form::Other) {
-            let at = text[..mention.bytes.start].trim_end_matches('(').len();
-            let own = paragraphs.partition_point(|paragraph| paragraph.bytes.start <= at) - 1;
-            let is_first = paragraphs[own].bytes.start == at;
-            let is_last = || {
-                let rest = text.get(mentions[self.last_parallel(place)].tail_end..paragraphs[own].bytes.end);
-                (paragraphs[own].is_marked || paragraphs[own].indent > 0)
-                    && prose.begins_sentence(at)
-                    && rest.is_some_and(is_wordless)
-            };
-            let Some(last) = (if is_first { own.checked_sub(1) } else { is_last().then_some(own) }) else {
-                continue;
-            };
-            let style = |place: usize| (paragraphs[place].indent, paragraphs[place].is_marked);
-            let is_set_off = paragraphs[last].is_marked || (is_first && style(last).0 > style(own).0);
-            let alike = (0..last).rev().take_while(|&it| is_set_off && style(it) == style(last));
-            let earliest = alike.take(MOST_BLOCK_PARAGRAPHS).last().unwrap_or(last);
-            let is_led = |&it: &usize| text[..paragraphs[it].bytes.start].ends_with(":\n");
-            // Most paragraphs have an indented first line, so that alone shows little.
-            let start = paragraphs[earliest].bytes.start;
-            let is_bare = !text[start..at].contains(MARKS)
-                && mentions[..place].last().is_none_or(|it| it.bytes.end <= start);
-            let unled = (paragraphs[last].is_marked || (is_set_off && is_bare)).then_some(earliest);
-            let Some(first) = (earliest..=last).rev().find(is_led).or(unled) else { continue };
-            let block = paragraphs[first].bytes.start..text[..at].trim_end().len();
-            // It has marks after all, or the last of its sentences has.
-            let is_marked = is_within(&self.quotations, block.start + 1)
-                || (!is_first && is_within(&self.quotations, block.end.saturating_sub(1)))
-                || is_within(&self.quotations, block.end);
-            if !is_marked
-                && !block.is_empty()
-                && !self.runs_on(place)
-                && blocks.last().is_none_or(|it| it.end <= block.start)
-            {
-                blocks.push(block);
-            }
-        }
-        blocks.extend(self.blocks_with_no_citation_after(&blocks));
-        blocks.sort_by_key(|block| block.start);
-        self.quotations.retain(|inner| !is_within(&blocks, inner.start));
-        self.quotations.extend(blocks);
-        self.quotations.sort_by_key(|quotation| quotation.start);
-    }
-
-    /// The paragraphs that are marked with `>`, or follow one such as `As Miranda, 384 U.S. at 444, explains:`, and are none
-    /// of the `known`.
-    fn blocks_with_no_citation_after(&self, known: &[Range<usize>]) -> Vec<Range<usize>> {
-        let Prose { text, paragraphs, .. } = self.prose;
-        let cites = |bytes: &Range<usize>| {
-            let next = self.mentions.get(self.mentions.partition_point(|it| it.bytes.start < bytes.start));
-            next.is_some_and(|it| it.bytes.start < bytes.end)
-        };
-        let is_block = |&(place, block): &(usize, &Paragraph)| {
-            let is_led = paragraphs[..place].last().is_some_and(|lead| {
-                text[lead.bytes.clone()].ends_with(':')
-                    && cites(&lead.bytes)
-                    && (block.indent > lead.indent || !cites(&block.bytes))
-            });
-            let is_free = |others: &&[Range<usize>]| {
-                let ends = [block.bytes.start + 1, block.bytes.end.saturating_sub(1), block.bytes.end];
-                !ends.into_iter().any(|at| is_within(others, at))
-            };
-            (is_led || (block.is_marked && !cites(&block.bytes)))
-                && [known, &self.quotations].iter().all(is_free)
-        };
-        paragraphs.iter().enumerate().filter(is_block).map(|(_, block)| block.bytes.clone()).collect()
-    }
-
-    /// Whether it has marks, or is set off and no list. Any other paragraph may be the writer's own.
-    fn is_surely_quoted(&self, quotation: &Range<usize>) -> bool {
-        let Prose { text, paragraphs, .. } = self.prose;
-        let place = paragraphs.partition_point(|paragraph| paragraph.bytes.start <= quotation.start) - 1;
-        let is_set_off =
-            paragraphs[..place].last().is_some_and(|lead| paragraphs[place].indent > lead.indent);
-        let words = &text[quotation.clone()];
-        words.starts_with(MARKS)
-            || words.starts_with(SINGLE_MARKS)
-            || paragraphs[place].is_marked
-            || (is_set_off && words.starts_with(|it: char| it.is_alphabetic() || it == '['))
-    }
-
-    /// The last of the citations that are parallel to this one.
-    pub fn last_parallel(&self, place: usize) -> usize {
-        place + self.mentions[place + 1..].iter().take(16).take_while(|next| next.is_parallel).count()
+    /// The citation whose later history this one is.
+    pub fn history_of(&self, place: usize) -> Option<usize> {
+        let last = place.checked_sub(1)?;
+        self.prose
+            .text
+            .get(self.mentions[last].tail_end..self.mentions[place].bytes.start)
+            .is_some_and(is_history)
+            .then_some(last)
     }
 
     fn first_parallel(&self, place: usize) -> usize {
@@ -244,93 +181,120 @@ impl<'a> Outline<'a> {
         self.own.binary_search(&place).is_err()
     }
 
-    /// Whether the mention is the subject of a sentence, as in `Miranda, 384 U.S. 436, held that`.
-    fn runs_on(&self, place: usize) -> bool {
-        let rest = &self.prose.text[self.mentions[self.last_parallel(place)].tail_end..];
-        let words = rest.trim_start_matches([',', ' ']);
-        words.starts_with(char::is_lowercase)
-            && !is_history(&rest[..rest.floor_char_boundary(20)])
-            && !["quot", "citing", "at ", "n.", "see ", "emphasis", "slip"]
-                .iter()
-                .any(|it| words.starts_with(it))
-    }
-
     /// The starts of the sentences that begin in these bytes, or right after them.
     pub fn sentences_in(&self, bytes: Range<usize>) -> &[usize] {
         let rest = &self.sentences[self.sentences.partition_point(|&at| at < bytes.start)..];
         &rest[..rest.partition_point(|&at| at <= bytes.end)]
     }
 
-    /// What follows each mark that nothing closes, as far as it may be meant to go.
-    pub fn unclosed(&self) -> Vec<Range<usize>> {
-        let Self { prose: Prose { text, paragraphs, .. }, mentions, quotations, .. } = self;
-        let starts = Vec::from_iter(openings(text));
-        let words = |(place, &at): (usize, &usize)| {
-            let ends = [
-                starts.get(place + 1).copied(),
-                mentions.get(mentions.partition_point(|it| it.bytes.start <= at)).map(|it| it.bytes.start),
-                paragraphs
-                    .get(paragraphs.partition_point(|it| it.bytes.start <= at))
-                    .map(|it| it.bytes.start),
-            ];
-            let end = ends.into_iter().flatten().min().unwrap_or(text.len());
-            let start = text.ceil_char_boundary(at + 1);
-            (!is_within(quotations, at + 1)).then(|| start..start + text[start..end].trim_end().len())
-        };
-        starts.iter().enumerate().filter_map(words).collect()
+    /// The writer's sentence that has the quotation.
+    fn sentence_around(&self, quotation: &Range<usize>) -> Range<usize> {
+        let [first, next] =
+            [quotation.start + 1, quotation.end].map(|at| self.sentences.partition_point(|&it| it < at));
+        self.sentences[..first].last().copied().unwrap_or(0)
+            ..self.sentences.get(next).copied().unwrap_or(self.prose.text.len())
+    }
+
+    /// The writer's own mentions that begin in these bytes.
+    fn own_in(&self, bytes: Range<usize>) -> impl Iterator<Item = usize> {
+        let rest = &self.own[self.own.partition_point(|&it| self.mentions[it].bytes.start < bytes.start)..];
+        rest.iter().copied().take_while(move |&it| self.mentions[it].bytes.start < bytes.end)
+    }
+
+    /// Whether one of these may be a case's. Too many to look at may be.
+    fn has_case(places: impl Iterator<Item = usize>, is_case: impl Fn(usize) -> bool) -> bool {
+        places.enumerate().any(|(count, place)| count >= MOST_NEIGHBOURS || is_case(place))
+    }
+
+    /// Whether its sentence speaks of a court or cites a case, or a citation of one follows that sentence.
+    pub fn may_quote_case(&self, quotation: &Range<usize>, is_case: impl Fn(usize) -> bool) -> bool {
+        let (text, sentence) = (&self.prose.text, self.sentence_around(quotation));
+        let lead = &text[text.ceil_char_boundary(quotation.start.saturating_sub(400)).max(sentence.start)
+            ..quotation.start];
+        let is_cited_after = self.own_in(sentence.end..text.len()).next().is_some_and(|next| {
+            is_wordless(
+                &text[sentence.end..signal_before(text, self.mentions[next].bytes.start).0.max(sentence.end)],
+            )
+        });
+        let end = self.sentences_in(sentence.end + 2..text.len()).first().copied().unwrap_or(text.len());
+        ["Court", " held", " v. "].iter().any(|it| lead.contains(it))
+            || Self::has_case(
+                self.own_in(sentence.start..if is_cited_after { end } else { sentence.end }),
+                is_case,
+            )
+    }
+
+    /// Whether its paragraph cites a case, or its sentence speaks of a court.
+    pub fn is_near_case(&self, quotation: &Range<usize>, is_case: impl Fn(usize) -> bool) -> bool {
+        Self::has_case(self.own_in(self.prose.paragraph_around(quotation.start)), &is_case)
+            || self.may_quote_case(quotation, is_case)
+    }
+
+    /// Whether its sentence has spoken of a statute or a rule.
+    pub fn follows_law(&self, quotation: &Range<usize>) -> bool {
+        let earlier = &self.laws[..self.laws.partition_point(|&at| at < quotation.start)];
+        earlier.last().is_some_and(|&at| at >= self.sentence_around(quotation).start)
     }
 
     /// The citation that a note begins with, if the quotation calls that note, or the rest of its sentence does.
     fn source_in_note(&self, quotation: &Range<usize>, is_long: bool) -> Option<Source> {
         const NEAR_BYTES: usize = 400;
-        let Self { prose: Prose { text, .. }, mentions, own, .. } = self;
-        let first_from =
-            |at| own.get(own.partition_point(|&place| mentions[place].bytes.start < at)).copied();
-        let rest = &text[quotation.end..text.floor_char_boundary(quotation.end + NEAR_BYTES)];
-        let rest = rest.split('\n').next()?;
-        let (at, (label, _)) =
-            rest.match_indices('[').find_map(|(at, _)| Some((at, note_label(&rest[at..])?)))?;
-        let (call, is_adjacent) = (quotation.end + at, is_wordless(&rest[..at]));
-        let is_nearer = |start: usize| {
-            start < call || (start < quotation.end + rest.len() && is_wordless(&text[call..start]))
-        };
-        let is_parted = first_from(quotation.end).is_some_and(|it| is_nearer(mentions[it].bytes.start))
+        let Self { prose, mentions, .. } = self;
+        // The call may stand inside the closing mark.
+        let note = prose.note_called_from(quotation.end.saturating_sub('”'.len_utf8()))?;
+        let (text, call) = (&prose.text, note.call.max(quotation.end));
+        let between =
+            Some(&text[quotation.end..call]).filter(|it| it.len() < NEAR_BYTES && !it.contains('\n'))?;
+        let is_adjacent = is_wordless(between);
+        let next = self.own_in(quotation.end..prose.paragraph_around(quotation.end - 1).end).next();
+        let is_parted = next
+            .map(|it| mentions[it].bytes.start)
+            .is_some_and(|it| it < call || is_wordless(&text[call..it]))
             || (!is_adjacent && !self.sentences_in(quotation.end..call - 1).is_empty());
-        let note = self.notes.get(label).filter(|_| !is_parted)?;
-        let mention = first_from(note.start).filter(|&it| mentions[it].bytes.start < note.end)?;
+        let mention = self.own_in(note.words.clone()).next().filter(|_| !is_parted)?;
         let (lead, signal) = signal_before(text, mentions[mention].bytes.start);
-        let is_sure = signal != Signal::Other && (is_adjacent || is_long);
-        is_wordless(&text[note.start..lead.max(note.start)]).then_some(Source { mention, is_sure })
+        let (is_sure, is_direct) =
+            (signal != Signal::Other && (is_adjacent || is_long), is_adjacent && signal == Signal::None);
+        is_wordless(&text[note.words.start..lead.max(note.words.start)]).then_some(Source {
+            mention,
+            is_sure,
+            is_direct,
+        })
     }
 
     pub fn source_of(&self, quotation: &Range<usize>) -> Option<Source> {
-        let Self { prose: Prose { text, .. }, mentions, own, owners, .. } = self;
+        let Self { prose, mentions, own, owners, .. } = self;
+        let text = &prose.text;
         let is_long = text[quotation.clone()].split([' ', '\n']).nth(LEAST_SURE_WORDS - 1).is_some();
         let split = own.partition_point(|&place| mentions[place].bytes.start < quotation.start);
         let mut around = std::iter::successors(own[..split].last().copied(), |&place| owners[place]).take(16);
         if let Some(owner) = around.clone().find(|&place| quotation.start < mentions[place].tail_end) {
-            return Some(Source { mention: self.first_parallel(owner), is_sure: true });
+            return Some(Source { mention: self.first_parallel(owner), is_sure: true, is_direct: true });
         }
+        let is_beside =
+            |&place: &usize| prose.note_at(mentions[place].bytes.start) == prose.note_at(quotation.start);
         let earlier = around
             .find(|&place| owners[place].is_none())
             .filter(|&place| self.sentences_in(mentions[place].tail_end..quotation.start).is_empty());
-        let earlier = earlier.map(|it| Source {
+        let earlier = earlier.filter(is_beside).map(|it| Source {
             mention: self.first_parallel(it),
-            is_sure: is_long && self.is_surely_quoted(quotation),
+            is_sure: is_long && self.unsure_blocks.binary_search(&quotation.start).is_err(),
+            is_direct: false,
         });
 
         if let Some(noted) = self.source_in_note(quotation, is_long) {
             return earlier.or(Some(noted));
         }
-        let Some(&next) = own.get(split) else { return earlier };
+        let Some(next) = own.get(split).copied().filter(is_beside) else { return earlier };
         let (lead, signal) = signal_before(text, mentions[next].bytes.start);
         let gap = quotation.end..lead.max(quotation.end);
         let is_adjacent = is_wordless(&text[gap.clone()]);
-        let later = Source { mention: next, is_sure: signal != Signal::Other && (is_adjacent || is_long) };
+        let is_sure = signal != Signal::Other && (is_adjacent || is_long);
+        let later = Source { mention: next, is_sure, is_direct: is_adjacent && signal == Signal::None };
         match self.sentences_in(gap.clone()).first() {
             Some(&start) if !is_wordless(&text[start..gap.end]) => earlier,
-            Some(_) if self.runs_on(next) => {
-                earlier.or(Some(Source { is_sure: is_adjacent && is_long, ..later }))
+            Some(_) if runs_on(prose, mentions, next) => {
+                earlier.or(Some(Source { is_sure: is_adjacent && is_long, is_direct: false, ..later }))
             }
             // It stands later in the same sentence.
             None if !is_adjacent => earlier.or(Some(later)),

@@ -1,7 +1,7 @@
 //! A text as the run of its folded letters and digits, with what parts each from the one before.
 //!
 //! Quotations are compared in this form. So capitals, punctuation and the breaking of lines make no difference, and all
-//! else does: `notable` is not `not able`, `1.5` is not `15`, and `State's` is not `States`.
+//! else does: `notable` is not `not able`, `1.5` is not `15`, `$.50` is not `$50`, and `State's` is not `States`.
 
 use std::ops::Range;
 
@@ -61,6 +61,44 @@ pub fn interruptions(text: &str) -> Vec<Range<usize>> {
     all
 }
 
+const CURRENCIES: &str = "$£€¥¢";
+
+/// Every other sign counts as a letter does.
+fn is_punctuation(character: char) -> bool {
+    match character {
+        '$' | '%' | '<' | '>' | '=' | '+' | '‰' => false,
+        _ if character.is_alphanumeric() => false,
+        '\0'..='¡' | '¦'..='©' | '«'..='¯' | '´'..='¸' | '»' | '¿' | '−' => true,
+        // Accents, general punctuation, marks of trade, rules and bullets, and what has no meaning of its own.
+        '\u{2b0}'..='\u{36f}'
+        | '\u{2000}'..='\u{206f}'
+        | '™'
+        | '\u{2500}'..='\u{25ff}'
+        | '\u{3000}'..='\u{303f}' => true,
+        _ => {
+            matches!(character, '\u{e000}'..='\u{f8ff}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}' | '\u{fff0}'..='\u{ffff}')
+        }
+    }
+}
+
+/// Whether it is a sign such as `<`, which may have spaces around it or not.
+fn stands_alone(character: char) -> bool {
+    !character.is_alphanumeric() && character != '%' && !CURRENCIES.contains(character)
+}
+
+/// The minus and the point that belong to a number after this text, as in `-.5`, each with its place.
+fn leading_signs(before: &str) -> impl Iterator<Item = (u8, usize)> {
+    let unpointed = before.strip_suffix('.');
+    let unsigned = unpointed.unwrap_or(before).strip_suffix(['-', '−', '–']);
+    let rest = unsigned.or(unpointed).unwrap_or(before);
+    let is_apart = !rest
+        .ends_with(|it: char| !it.is_whitespace() && !"([\"“<>=+".contains(it) && !CURRENCIES.contains(it));
+    let is_ellipsis = unsigned.is_none() && rest.ends_with(". . ");
+    [(b'-', unsigned), (b'.', unpointed)]
+        .into_iter()
+        .filter_map(move |(sign, rest)| Some((sign, rest.filter(|_| is_apart && !is_ellipsis)?.len())))
+}
+
 impl Letters {
     /// Less the `skipped` bytes.
     pub fn of(text: &str, skipped: &[Range<usize>]) -> Self {
@@ -68,29 +106,43 @@ impl Letters {
         let (mut from, mut last_end, mut has_skipped) = (0, 0, false);
         for skip in skipped.iter().chain([&(text.len()..text.len())]) {
             for (at, character) in text[from..skip.start.max(from)].char_indices() {
-                if !character.is_alphanumeric() && character != '$' && character != '%' {
+                if is_punctuation(character) {
                     continue;
                 }
                 let (at, mut buffer) = (from + at, [0; 4]);
                 let foreign =
                     (!character.is_ascii()).then(|| words(character.encode_utf8(&mut [0; 4])).concat());
-                let folded =
-                    foreign.as_deref().unwrap_or(character.to_ascii_lowercase().encode_utf8(&mut buffer));
+                let follows_digit = text[..at].ends_with(|it: char| it.is_ascii_digit());
+                // A sign or a fraction folds to nothing, and so does the raised digit of a note's call.
+                let is_sign = if "⁰¹²³⁴⁵⁶⁷⁸⁹".contains(character) {
+                    follows_digit
+                } else {
+                    !character.is_alphabetic()
+                };
+                let folded = foreign.as_deref().filter(|it| !(it.is_empty() && is_sign));
+                let folded = folded.unwrap_or(character.to_ascii_lowercase().encode_utf8(&mut buffer));
                 let Some(&first) = folded.as_bytes().first() else { continue };
                 let mut gap = match &text[last_end..at] {
                     _ if all.bytes.is_empty() => Gap::Space,
                     "" => Gap::None,
                     " " => Gap::Space,
-                    signs => all.gap_of(signs, first, has_skipped, last_end),
+                    signs => all.gap_of(signs, &text[at..], has_skipped, last_end),
                 };
-                if first == b'%' || all.bytes.last() == Some(&b'$') {
-                    gap = Gap::None;
-                }
-                let before_minus =
-                    text[..at].strip_suffix(['-', '−']).filter(|_| first.is_ascii_digit() || first == b'$');
-                if let Some(before) = before_minus.filter(|it| it.is_empty() || it.ends_with([' ', '(', '$']))
+                let last = text[..last_end].chars().next_back().filter(|_| !all.bytes.is_empty());
+                if first == b'%'
+                    || last.is_some_and(|it| CURRENCIES.contains(it))
+                    || (character.is_numeric() && !character.is_ascii() && follows_digit)
                 {
-                    all.push(b'-', std::mem::replace(&mut gap, Gap::None), before.len());
+                    gap = Gap::None;
+                } else if !all.bytes.is_empty()
+                    && [Some(character), last].into_iter().flatten().any(stands_alone)
+                {
+                    gap = Gap::Loose;
+                }
+                if first.is_ascii_digit() || CURRENCIES.contains(character) {
+                    for (sign, at) in leading_signs(&text[..at]) {
+                        all.push(sign, std::mem::replace(&mut gap, Gap::None), at);
+                    }
                 }
                 for &byte in folded.as_bytes() {
                     all.push(byte, std::mem::replace(&mut gap, Gap::None), at);
@@ -109,12 +161,15 @@ impl Letters {
     }
 
     /// Keeps a sign that belongs to its word or number.
-    fn gap_of(&mut self, signs: &str, next: u8, has_skipped: bool, at: usize) -> Gap {
-        let is_in_number = next.is_ascii_digit() && self.bytes.last().is_some_and(u8::is_ascii_digit);
+    fn gap_of(&mut self, signs: &str, rest: &str, has_skipped: bool, at: usize) -> Gap {
+        let digits = rest.bytes().take(4).take_while(u8::is_ascii_digit).count();
+        let is_in_number = digits > 0 && self.bytes.last().is_some_and(u8::is_ascii_digit);
         let kept = match signs.trim_matches(['[', ']']) {
             "'" | "’" | "‘" | "\u{92}" => b'\'',
             "." if is_in_number => b'.',
-            "," if is_in_number => return Gap::None,
+            "/" | "⁄" if is_in_number => b'/',
+            ":" if is_in_number => b':',
+            "," if is_in_number && digits == 3 => return Gap::None,
             "" => return Gap::None,
             _ if is_in_number => return Gap::Space,
             signs if signs.contains('\n') && signs.trim().is_empty() => return Gap::Loose,

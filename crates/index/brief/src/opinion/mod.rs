@@ -3,12 +3,13 @@
 mod letters;
 mod pattern;
 mod search;
+mod sense;
 
 use std::{cell::OnceCell, ops::Range};
 
 use letters::{Letters, interruptions};
 pub(crate) use pattern::Pattern;
-use search::{Budget, Search};
+use search::{Budget, Rigour, Search};
 use tidemark_text::{Layout, Part, Query};
 
 use crate::{Pin, Quotation, draft::split_citation};
@@ -36,6 +37,8 @@ pub struct Opinion<'a> {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Quoted {
     pub is_found: bool,
+    /// It is found, but its brackets or ellipses may change the sense.
+    pub is_altered: bool,
     /// The bytes that have it. If it is not found, those that are most like it, if any are.
     pub source: Option<Range<usize>>,
     /// Its first and last, in the reporter that the draft cites.
@@ -60,6 +63,23 @@ impl<'a> Opinion<'a> {
         }
     }
 
+    /// The paragraph near its start that names the parties, often more fully than its title does.
+    pub fn caption(&self) -> Option<String> {
+        const NEAR_BYTES: usize = 1200;
+        let head = &self.text[..self.text.floor_char_boundary(NEAR_BYTES)];
+        let paragraph = head
+            .split("\n\n")
+            .take(8)
+            .find(|it| it.lines().any(|line| line.trim() == "v.") || it.contains(" v. "))?;
+        let words = paragraph.split_whitespace().take_while(|it| {
+            !["no.", "nos.", "certiorari", "appeal", "error"].contains(&&*it.to_lowercase())
+        });
+        let caption = Vec::from_iter(words).join(" ");
+        // Prose that cites another case has more in lower case.
+        (caption.matches(char::is_uppercase).count() > caption.matches(char::is_lowercase).count())
+            .then_some(caption)
+    }
+
     fn is_paged_as(&self, citation: &str) -> bool {
         let query = Query::of_citations(&[citation]);
         self.layout.reporter().zip(query).is_some_and(|(reporter, query)| query.matches(reporter))
@@ -77,42 +97,52 @@ impl<'a> Opinion<'a> {
         }
         let (label, bytes) = self.layout.last_page().filter(|_| self.is_paged_as(citation))?;
         let last = page_number(label)?;
-        if pin.begins_within(&(first..=last)) {
-            return Some(true);
+        if pin.last_page() <= last {
+            // A note's number is known only if the text has its label.
+            return pin.notes().iter().all(|note| self.text.contains(&format!("[{note}]"))).then_some(true);
         }
         let further = 1 + (self.text.len() - bytes.start) / LEAST_PAGE_BYTES;
-        (!pin.begins_within(&(first..=last + further as u32))).then_some(false)
+        (pin.last_page() > last + further as u32).then_some(false)
     }
 
     fn search<'s>(text: &'s str, letters: &'s [OnceCell<Letters>; 2], is_whole: bool) -> Search<'s> {
         let read = || Letters::of(text, &if is_whole { Vec::new() } else { interruptions(text) });
-        Search { text, letters: letters[usize::from(is_whole)].get_or_init(read), ignores_sense: false }
+        Search { text, letters: letters[usize::from(is_whole)].get_or_init(read), rigour: Rigour::NoNegation }
     }
 
-    /// The bytes of each place that has it.
-    fn places(&mut self, pattern: &Pattern) -> Result<Vec<Range<usize>>, TooHard> {
+    /// The bytes of each place that has it, and whether its sense may be another there.
+    fn places(&mut self, pattern: &Pattern) -> Result<(Vec<Range<usize>>, bool), TooHard> {
         let omitting = pattern.omits_citations.then(|| pattern.written.omitting_citations());
         for runs in [&pattern.written].into_iter().chain(&omitting) {
             for is_whole in [false, true] {
                 let search = Self::search(self.text, &self.letters, is_whole);
                 let mut found = search.all(runs, &mut self.budget)?;
                 // The draft means the closest match. If that turns the sense round, words from elsewhere do not mend it.
+                let shortest = |all: &[Range<usize>]| all.iter().map(Range::len).min();
                 if !found.is_empty() && runs.joints.iter().any(|joint| joint.has_ellipsis) {
-                    let any = Search { ignores_sense: true, ..search }.all(runs, &mut self.budget)?;
-                    let shortest = |all: &[Range<usize>]| all.iter().map(Range::len).min();
+                    let any = Search { rigour: Rigour::Anything, ..search }.all(runs, &mut self.budget)?;
                     if shortest(&any) < shortest(&found) {
                         found.clear();
                     }
+                }
+                let mut is_altered = false;
+                if !found.is_empty() && !runs.joints.iter().all(|joint| joint.is_plain()) {
+                    let harmless =
+                        Search { rigour: Rigour::Harmless, ..search }.all(runs, &mut self.budget)?;
+                    is_altered = harmless.is_empty()
+                        || (runs.joints.iter().any(|joint| joint.has_ellipsis)
+                            && shortest(&harmless) > shortest(&found));
+                    found = if is_altered { found } else { harmless };
                 }
                 let places = found.iter().take(MOST_PLACES).map(|it| search.letters.source(self.text, it));
                 // An ellipsis does not lead from one judge's words to another's.
                 let places = Vec::from_iter(places.filter(|bytes| !self.layout.spans_opinions(bytes)));
                 if !places.is_empty() {
-                    return Ok(places);
+                    return Ok((places, is_altered));
                 }
             }
         }
-        Ok(Vec::new())
+        Ok((Vec::new(), false))
     }
 
     /// `citation` is the one of the case's own that the pin belongs to.
@@ -122,13 +152,14 @@ impl<'a> Opinion<'a> {
         citation: &str,
         pin: Option<&Pin>,
     ) -> Result<Quoted, TooHard> {
-        let places = self.places(&quotation.pattern)?;
+        let (places, is_altered) = self.places(&quotation.pattern)?;
         let is_paged = !places.is_empty() && self.is_paged_as(citation);
         let each = places.into_iter().map(|bytes| {
             let pages = self.layout.pages(bytes.clone()).filter(|_| is_paged);
             let numbers = pages.and_then(|[first, last]| Some(page_number(first)?..=page_number(last)?));
             Quoted {
                 is_found: true,
+                is_altered,
                 pages: pages.map(|pages| pages.map(String::from)),
                 is_pin_right: pin.zip(numbers).map(|(pin, pages)| pin.touches(&pages)),
                 part: self.layout.part(&bytes),

@@ -1,14 +1,11 @@
 //! A quotation as runs of letters that its source must have, and the liberties that it takes between them.
 
-use super::letters::Letters;
+use tidemark_text::citations_in;
+
+use super::{letters::Letters, sense::is_negation};
 
 /// Brackets stand for up to this many more words than they have.
 const FURTHER_REPLACED_WORDS: usize = 8;
-const NEGATIONS: &[&str] = &["cannot", "neither", "never", "no", "none", "nor", "not", "nothing", "without"];
-
-pub fn is_negation(word: &[u8]) -> bool {
-    word.ends_with(b"n't") || NEGATIONS.iter().any(|it| it.as_bytes() == word)
-}
 
 /// What stands between two runs, or before the first or after the last.
 #[derive(Clone, Default)]
@@ -23,8 +20,17 @@ pub struct Joint {
     /// How many words its brackets have, and how many of those are such as `not`.
     pub words: usize,
     pub negations: usize,
+    /// The letters in a bracket that ends the word before, and the whole words in its brackets.
+    pub ending: Vec<u8>,
+    pub given: Vec<Vec<u8>>,
     /// A citation may have been left out here.
     pub may_omit_citation: bool,
+}
+
+impl Joint {
+    pub fn is_plain(&self) -> bool {
+        !self.has_ellipsis && !self.alters_ending && self.replaced_words == 0 && self.beginning.is_none()
+    }
 }
 
 #[derive(Clone)]
@@ -69,9 +75,7 @@ impl Runs {
         let letters = Letters::of(inside, &[]);
         let words = letters.words(0..letters.len()).count();
         let is_word_part = |it: char| it.is_alphanumeric();
-        let is_call = !inside.is_empty() && inside.bytes().all(|byte| byte.is_ascii_digit());
-        let ends_word =
-            before.trim_end_matches(['\'', '’', '\u{ad}', '-']).ends_with(is_word_part) && !is_call;
+        let ends_word = before.trim_end_matches(['\'', '’', '\u{ad}', '-']).ends_with(is_word_part);
         let begins_word = after.trim_start_matches(['\'', '’', '\u{ad}', '-']).starts_with(is_word_part);
         let joint = self.joint();
         joint.alters_ending |= ends_word;
@@ -81,10 +85,25 @@ impl Runs {
             || !(ends_word || begins_word)
             || after.starts_with(['\'', '’', '-'])
             || before.ends_with('-');
-        if is_whole && !is_call {
-            joint.words += words.max(1);
+        let mut given = Vec::from_iter(letters.words(0..letters.len()).map(Vec::from));
+        if ends_word && !given.is_empty() && !inside.starts_with(' ') && !before.ends_with('-') {
+            joint.ending.extend(given.remove(0));
         }
         if is_whole {
+            // A citation that is added or written out says nothing new.
+            let is_reference = inside.contains('§')
+                || !citations_in(inside).is_empty()
+                || inside
+                    .trim_matches(['(', ')'])
+                    .parse()
+                    .is_ok_and(|year: u16| (1700..2100).contains(&year));
+            let is_remark = inside.trim() == "sic" || inside.contains("omitted");
+            joint.given.extend(
+                given
+                    .into_iter()
+                    .filter(|it| !(is_remark || is_reference && it.iter().any(u8::is_ascii_digit))),
+            );
+            joint.words += words.max(1);
             joint.replaced_words += words + FURTHER_REPLACED_WORDS;
         }
         joint.beginning = begins_word.then_some(letters.bytes);

@@ -8,7 +8,8 @@ use tidemark_text::citations_in;
 use super::{
     TooHard,
     letters::Letters,
-    pattern::{Joint, Runs, is_negation},
+    pattern::{Joint, Runs},
+    sense::{NEGATING_PREFIXES, is_negation, is_place_of_a_name, is_same_word, is_weighty, may_stand_for},
 };
 
 /// The most words that an ellipsis leaves out, by the words of the shorter run beside it. A word or two can be found
@@ -18,10 +19,11 @@ const OMITTED_WORDS: [usize; 5] = [30, 30, 80, 200, 1500];
 const ENDING_LETTERS: usize = 8;
 /// Leaving out a `not` within so few words of the quoted ones turns their sense round.
 const FEW_WORDS: usize = 3;
+/// No more of one sentence are looked at.
+const SENTENCE_WORDS: usize = 60;
 /// A `[not]` takes the place of a negation in its sentence, no further back than this many letters.
 const NEGATED_LETTERS: usize = 200;
 const CITATION_WORDS: usize = 120;
-const NEGATING_PREFIXES: &[&[u8]] = &[b"un", b"in", b"im", b"il", b"ir", b"non", b"dis"];
 /// A citation has these too, but does not begin with one.
 const SMALL_WORDS: &[&str] = &["and", "for", "in", "of", "the", "with"];
 const SHORT_FORMS: &[&str] = &["ante", "ibid", "id", "infra", "post", "supra"];
@@ -81,14 +83,24 @@ impl Budget {
 
 /// Of telling whether it keeps the sense at one place, in letters.
 fn cost_of(joint: &Joint) -> usize {
-    16 * joint.words + if joint.negations > 0 { 8 * NEGATED_LETTERS } else { 0 }
+    16 * joint.words * (joint.words + 1) + if joint.negations > 0 { 8 * NEGATED_LETTERS } else { 0 }
 }
 
+#[derive(Clone, Copy)]
 pub struct Search<'a> {
     pub text: &'a str,
     pub letters: &'a Letters,
-    /// It lets a joint hide or add a negation.
-    pub ignores_sense: bool,
+    pub rigour: Rigour,
+}
+
+/// What brackets and ellipses may do.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rigour {
+    Anything,
+    /// They hide or add no negation beside the quoted words.
+    NoNegation,
+    /// They surely keep the sense.
+    Harmless,
 }
 
 /// Whether the text between two words of a quotation is nothing but citations.
@@ -147,7 +159,13 @@ impl Search<'_> {
         let most = if joint.alters_ending { ENDING_LETTERS } else { 0 };
         let end = (at..=(at + most).min(self.letters.len())).find(|&at| self.letters.is_edge(at))?;
         let word = &self.letters.bytes[self.letters.edge_before(at.saturating_sub(1))..end];
-        (end == at || joint.negations > 0 || !is_negation(word)).then_some(end)
+        let is_harmless = || {
+            let given = [&word[..word.len() - (end - at)], &joint.ending].concat();
+            !joint.alters_ending || is_same_word(word, &given) || (end == at && joint.negations > 0)
+        };
+        ((end == at || joint.negations > 0 || !is_negation(word))
+            && (self.rigour != Rigour::Harmless || is_harmless()))
+        .then_some(end)
     }
 
     /// The same for the word in which a run begins.
@@ -156,6 +174,10 @@ impl Search<'_> {
         let had = &self.letters.bytes[start..at];
         let fits = match &joint.beginning {
             None => had.is_empty(),
+            Some(given) if self.rigour == Rigour::Harmless && joint.replaced_words > 0 => {
+                given.ends_with(had)
+            }
+            Some(given) if self.rigour == Rigour::Harmless => had == given,
             Some(_) if joint.replaced_words > 0 => true,
             Some(given) => had == given || (had.is_empty() && !NEGATING_PREFIXES.contains(&&given[..])),
         };
@@ -211,7 +233,7 @@ impl Search<'_> {
     /// Whether the joint keeps the sense of the `hidden` letters that it stands for, as far as a word such as `not` shows.
     /// The quotation begins at `start`.
     fn keeps_sense(&self, joint: &Joint, hidden: Range<usize>, start: usize) -> bool {
-        if self.ignores_sense {
+        if self.rigour == Rigour::Anything {
             return true;
         }
         if joint.negations == 0 && joint.has_ellipsis {
@@ -238,6 +260,87 @@ impl Search<'_> {
         }
     }
 
+    /// The words of these letters, each with whether it begins with a capital.
+    fn written_words(&self, within: Range<usize>) -> Vec<(&[u8], bool)> {
+        let mut at = within.start;
+        let written = self.letters.words(within).map(|word| {
+            let start = self.letters.source(self.text, &(at..at + 1)).start;
+            at += word.len();
+            (word, self.text[start..].starts_with(char::is_uppercase))
+        });
+        written.collect()
+    }
+
+    /// Up to this many words of the sentence that goes on at the edge `at`, past any commas.
+    fn sentence_after(&self, at: usize, words: usize) -> Range<usize> {
+        let ends = |&edge: &usize| {
+            edge == self.letters.len() || (edge > 0 && self.between(edge, edge).contains(['.', '?', ';']))
+        };
+        let stop = self.letters.edges_from(at).take(words + 1).find(ends);
+        at..stop.or(self.letters.edges_from(at).nth(words)).unwrap_or(self.letters.len())
+    }
+
+    /// The same for the sentence that leads up to it.
+    fn sentence_before(&self, at: usize, words: usize) -> Range<usize> {
+        let begins = |edge: usize| {
+            edge == 0 || edge == self.letters.len() || self.between(edge, edge).contains(['.', '?', ';', ':'])
+        };
+        let earlier = |&edge: &usize| (!begins(edge)).then(|| self.letters.edge_before(edge - 1));
+        std::iter::successors(Some(at), earlier).take(words + 1).last().unwrap_or(at)..at
+    }
+
+    /// Whether a joint between two runs surely says what the `hidden` letters do.
+    fn is_harmless_within(&self, joint: &Joint, hidden: Range<usize>) -> bool {
+        if self.rigour != Rigour::Harmless {
+            return true;
+        }
+        // An added `[must]` may repeat one that stands earlier in the sentence.
+        let earlier = Vec::from_iter(self.letters.words(self.sentence_before(hidden.start, SENTENCE_WORDS)));
+        let is_repeated = |word: &[u8]| {
+            hidden.is_empty() && !word.iter().any(u8::is_ascii_digit) && earlier.contains(&word)
+        };
+        let given = Vec::from_iter(joint.given.iter().map(Vec::as_slice).filter(|it| !is_repeated(it)));
+        if !joint.has_ellipsis {
+            let [before, after] = [self.clause_before(hidden.start, 1), self.clause_after(hidden.end, 1)]
+                .map(|it| self.letters.words(it).next());
+            let is_a_name = before.is_some_and(|it| is_place_of_a_name(it, after));
+            let is_of_citation = || {
+                given.is_empty() && !hidden.is_empty() && is_citation(self.between(hidden.start, hidden.end))
+            };
+            return may_stand_for(&given, &self.written_words(hidden.clone()), is_a_name) || is_of_citation();
+        }
+        // What is left out of the two sentences that it touches.
+        let [head, tail] = [
+            self.sentence_after(hidden.start, SENTENCE_WORDS),
+            self.sentence_before(hidden.end, SENTENCE_WORDS),
+        ];
+        let is_one_sentence = head.end >= hidden.end;
+        let near = if is_one_sentence {
+            self.negations(hidden.clone())
+        } else {
+            self.negations(self.sentence_after(hidden.start, FEW_WORDS)) + self.negations(tail)
+        };
+        let words = Vec::from_iter(self.letters.words(hidden.clone()).take(SENTENCE_WORDS));
+        let is_short = words.len() <= FEW_WORDS + given.len();
+        near <= joint.negations
+            && given.iter().all(|word| !is_weighty(word) || words.contains(word))
+            && (!is_short
+                || is_citation(self.between(hidden.start, hidden.end))
+                || words.iter().all(|word| !is_weighty(word) || given.contains(word)))
+            && (!is_short || given.is_empty() || may_stand_for(&given, &self.written_words(hidden), false))
+    }
+
+    /// The same for a joint at a quotation's end, where nothing shows how many of the `near` words it stands for.
+    fn is_harmless_at_an_end(&self, joint: &Joint, near: impl Fn(usize) -> Range<usize>) -> bool {
+        if self.rigour != Rigour::Harmless || Self::reach_at_an_end(joint) == 0 {
+            return true;
+        }
+        let given = Vec::from_iter(joint.given.iter().map(Vec::as_slice));
+        let stands_for = |count: usize| may_stand_for(&given, &self.written_words(near(count)), false);
+        self.negations(near(Self::reach_at_an_end(joint))) <= joint.negations
+            && (given.is_empty() || (1..=given.len() + FEW_WORDS).any(stands_for))
+    }
+
     /// How many words a joint at either end of a quotation stands for.
     fn reach_at_an_end(joint: &Joint) -> usize {
         if joint.words > 0 || joint.has_ellipsis { joint.words + FEW_WORDS } else { 0 }
@@ -251,7 +354,11 @@ impl Search<'_> {
         }
         let is_one_word = joint.alters_ending && joint.beginning.is_some() && joint.negations == 0;
         if is_one_word && start - end <= ENDING_LETTERS && !(end..=start).any(|at| self.letters.is_edge(at)) {
-            return true;
+            let whole = self.letters.edge_before(end)..self.letters.edges_from(start).next().unwrap_or(start);
+            let word = &self.letters.bytes[whole];
+            return self.rigour != Rigour::Harmless
+                || self.letters.bytes[end..start] == joint.ending
+                || !(is_weighty(word) || is_negation(word) || start - end > 2 || joint.ending.len() > 2);
         }
         let (Some(from), Some(to)) = (self.word_end(end, joint), self.word_start(start, joint)) else {
             return false;
@@ -260,7 +367,8 @@ impl Search<'_> {
             return false;
         }
         if self.letters.words(from..to).nth(most_words).is_none() {
-            return self.keeps_sense(joint, from..to, so_far.start);
+            return self.keeps_sense(joint, from..to, so_far.start)
+                && self.is_harmless_within(joint, from..to);
         }
         joint.may_omit_citation && joint.negations == 0 && is_citation(self.between(from, to))
     }
@@ -280,7 +388,7 @@ impl Search<'_> {
                     &joints[0],
                     self.clause_before(start, Self::reach_at_an_end(&joints[0])),
                     start,
-                )
+                ) && self.is_harmless_at_an_end(&joints[0], |words| self.sentence_before(start, words))
             });
             found.extend(start.map(|start| start..at + first.len()));
         }
@@ -314,7 +422,10 @@ impl Search<'_> {
         budget.spend(found.len().saturating_mul(cost_of(last)))?;
         let whole = found.into_iter().filter_map(|it| Some(it.start..self.word_end(it.end, last)?));
         let hidden = |end| self.clause_after(end, Self::reach_at_an_end(last));
-        Ok(whole.filter(|it| self.keeps_sense(last, hidden(it.end), it.start)).collect())
+        let is_harmless = |end| self.is_harmless_at_an_end(last, |words| self.sentence_after(end, words));
+        Ok(whole
+            .filter(|it| self.keeps_sense(last, hidden(it.end), it.start) && is_harmless(it.end))
+            .collect())
     }
 
     /// The letters that have most of the quotation's pairs of words in about their places, if they have half.

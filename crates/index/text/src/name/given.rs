@@ -2,22 +2,36 @@
 //!
 //! A search takes [any title that may be meant](super::Naming::may_be). A brief must have the name right. So here the
 //! parties keep their order and their spelling, and a party that tells nothing does not stand for every other.
+//! A name may leave out words of the title. One that has a word which the title lacks is at best in doubt.
 
 use super::{Kind, Party, PartyWord, Spoken};
 
 /// These may stand for a state.
 const SOVEREIGNS: &[&str] = &["commonwealth", "people", "state", "territory"];
 
+/// Texts add and drop these, but the `City of Erie` is not `Erie County`.
+const PLACES: &[&[&str]] = &[&["city"], &["county", "cty", "cnty"], &["town"], &["village"], &["state"]];
+
 /// In a shorter word, another letter makes another name: `Johnson` and `Johnston`.
-const LEAST_LETTERS_FOR_A_SLIP: usize = 9;
+const LEAST_LETTERS_FOR_A_SLIP: usize = 8;
 /// Two letters are part of too many names.
 const LEAST_LETTERS_OF_A_SHORT_NAME: usize = 3;
+
+/// How well a title bears out a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fit {
+    No,
+    /// A party is like the title's, and may be another: `Southern Pacific` for `Northern Pacific`.
+    Doubtful,
+    Yes,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct GivenName {
     first: Side,
     /// A short name has one party, as do `In re` and the like.
     second: Option<Side>,
+    is_matter: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +43,8 @@ struct Side {
     shortened_names: Vec<String>,
     /// Without the spaces, so that `La Rue` is `LaRue`.
     letters: String,
+    /// Which of [`PLACES`] it has.
+    places: Vec<usize>,
 }
 
 /// As `mfrs` is of `manufacturers`.
@@ -58,6 +74,9 @@ impl Side {
                 .collect(),
             letters: party.words.iter().flat_map(|word| word.spellings[0].split(' ')).collect(),
             party,
+            places: (0..PLACES.len())
+                .filter(|&it| words.iter().any(|own| PLACES[it].contains(&&*own.text)))
+                .collect(),
         }
     }
 
@@ -73,46 +92,78 @@ impl Side {
         may_be_short && own.kind != Kind::Government && is_shortened(written, &other.spellings[0])
     }
 
-    /// How many of these words the other side has, and how many they are.
-    fn shared(&self, other: &Self, is_counted: impl Fn(&PartyWord) -> bool) -> (usize, usize) {
-        let is_had = |own: &&PartyWord| {
-            other.party.words.iter().any(|word| {
-                let [one, two] = [own, word].map(|it| it.spellings[0].trim_end_matches('s'));
-                own.spellings.iter().any(|spelling| word.spellings.contains(spelling))
-                    || (one == two && own.kind != Kind::Telling)
-                    || (one.len().min(two.len()) >= LEAST_LETTERS_FOR_A_SLIP
-                        && strsim::levenshtein(one, two) <= 1)
-                    || self.shortens(own, word, self.party.words.len() > 1)
-                    || other.shortens(word, own, own.kind == Kind::Common)
-            })
-        };
-        let counted = self.party.words.iter().filter(|word| is_counted(word));
-        (counted.clone().filter(is_had).count(), counted.count())
+    /// Whether one of these words is the other side's too, in some spelling.
+    fn is_had(&self, own: &PartyWord, other: &Self) -> bool {
+        other.party.words.iter().any(|word| {
+            let [one, two] = [own, word].map(|it| it.spellings[0].trim_end_matches('s'));
+            own.spellings.iter().any(|spelling| word.spellings.contains(spelling))
+                || (one == two && own.kind != Kind::Telling)
+                || self.shortens(own, word, self.party.words.len() > 1)
+                || other.shortens(word, own, own.kind == Kind::Common)
+        })
     }
 
-    /// Whether it is the other in fewer words.
-    fn is_within(&self, other: &Self) -> bool {
-        let (telling, all) =
-            (self.shared(other, |word| word.kind == Kind::Telling), self.shared(other, |_| true));
-        // `New York` is not the `New York Times`.
-        let is_lone_government = matches!(&self.party.words[..], [only] if only.kind == Kind::Government);
-        let has_initials =
-            |initials: &str| other.party.words.iter().any(|word| word.spellings[0] == initials);
-        match telling {
-            _ if self.party.initials().is_some_and(|initials| has_initials(&initials)) => true,
-            _ if is_lone_government && other.party.is_company => false,
-            (_, 0) => all.0 > 0 && 3 * all.0 >= 2 * all.1,
-            (shared, count) => shared == count || shared >= 2,
-        }
+    /// As `NRA` is of `National Rifle Association`.
+    fn is_initials_of(&self, other: &Self) -> bool {
+        other.party.initials().is_some_and(|initials| initials == self.letters)
+    }
+
+    fn is_lone(&self, kind: Kind) -> bool {
+        matches!(&self.party.words[..], [only] if only.kind == kind)
+    }
+
+    /// Whether a word of each differs from the other's as a slip or a plural does.
+    fn has_slip(&self, other: &Self) -> bool {
+        let mut pairs =
+            self.party.words.iter().flat_map(|own| other.party.words.iter().map(move |it| [own, it]));
+        pairs.any(|pair| {
+            let [one, two] = pair.map(|it| &it.spellings[0]);
+            one.len().min(two.len()) >= LEAST_LETTERS_FOR_A_SLIP && strsim::levenshtein(one, two) == 1
+        })
     }
 
     /// A brief's `State` may be a title's `Ohio`. A title's `State` does not show which one it is.
-    fn is(&self, title: &Self) -> bool {
-        let is_state =
-            |word: &PartyWord| word.kind == Kind::Government && !word.spellings.contains(&"us".into());
-        let is_that_state = matches!((&self.party.words[..], &title.party.words[..]),
-            ([own], [other]) if SOVEREIGNS.contains(&&*own.spellings[0]) && is_state(other));
-        is_that_state || self.letters == title.letters || self.is_within(title) || title.is_within(self)
+    fn fit(&self, title: &Self) -> Fit {
+        let is_sovereign = |side: &Self| SOVEREIGNS.contains(&&*side.letters);
+        let is_state = |side: &Self| {
+            side.is_lone(Kind::Government) && !side.party.words[0].spellings.contains(&"us".into())
+        };
+        let (had, added): (Vec<&PartyWord>, Vec<_>) =
+            self.party.words.iter().partition(|own| self.is_had(own, title));
+        // A person's initials add nothing, unless the title has others.
+        let is_initial = |word: &&PartyWord| {
+            word.spellings[0].len() == 1 && word.spellings[0].starts_with(char::is_alphabetic)
+        };
+        let adds_initials = added.iter().all(is_initial)
+            && had.iter().any(|word| word.kind == Kind::Telling)
+            && title.party.words.iter().all(|word| title.is_had(word, self));
+        let is_the_same = self.letters == title.letters
+            || (is_sovereign(self) && is_state(title))
+            || self.is_initials_of(title)
+            || title.is_initials_of(self)
+            || added.is_empty()
+            || adds_initials;
+        let is_other_place = !self.places.is_empty()
+            && !title.places.is_empty()
+            && !self.places.iter().any(|it| title.places.contains(it));
+        let is_made_a_company =
+            self.party.is_company && !title.party.is_company && title.party.words.len() == 1;
+        match is_the_same {
+            // `New York` is not the `New York Times`.
+            true if self.is_lone(Kind::Government)
+                && !title.is_lone(Kind::Government)
+                && title.party.is_company =>
+            {
+                Fit::No
+            }
+            true if is_other_place || is_made_a_company => Fit::Doubtful,
+            true => Fit::Yes,
+            // Titles shorten a party to a word such as `Commission`.
+            false if title.is_lone(Kind::Common) => Fit::Doubtful,
+            false if !had.iter().all(is_initial) || self.has_slip(title) => Fit::Doubtful,
+            false if (is_sovereign(title) && is_state(self)) || title.letters == "same" => Fit::Doubtful,
+            false => Fit::No,
+        }
     }
 }
 
@@ -124,22 +175,37 @@ impl GivenName {
             Some(second) => Some(side(second)?),
             None => None,
         };
-        Some(Self { first: side(first)?, second })
+        Some(Self { first: side(first)?, second, is_matter: false })
     }
 
-    pub fn fits(&self, title: &str) -> bool {
+    /// Of what follows `In re`, `Ex parte` or the like.
+    pub fn of_matter(party: &str) -> Option<Self> {
+        Some(Self { is_matter: true, ..Self::of_parties(party, None)? })
+    }
+
+    /// With its parties on each other's sides, as they may be on appeal.
+    pub fn reversed(&self) -> Option<Self> {
+        Some(Self { first: self.second.clone()?, second: Some(self.first.clone()), is_matter: false })
+    }
+
+    pub fn fit(&self, title: &str) -> Fit {
         // As in `Schneider v. State (Town of Irvington)`.
-        self.fits_whole(title) || title.split_once(" (").is_some_and(|(before, _)| self.fits_whole(before))
+        let before_remark = title.split_once(" (").map_or(Fit::No, |(before, _)| self.fit_of_whole(before));
+        self.fit_of_whole(title).max(before_remark)
     }
 
-    fn fits_whole(&self, title: &str) -> bool {
+    fn fit_of_whole(&self, title: &str) -> Fit {
         let words = Spoken::all_of(title);
         let is_versus = |word: &Spoken<'_>| crate::citations::VERSUS.contains(&&*word.text);
         let sides = Vec::from_iter(words.split(is_versus).map(|words| Side::of(title, words)));
-        match &self.second {
-            None => sides.iter().any(|side| self.first.is(side)),
-            Some(second) => sides.windows(2).any(|pair| self.first.is(&pair[0]) && second.is(&pair[1])),
-        }
+        let best = match &self.second {
+            None => sides.iter().map(|side| self.first.fit(side)).max(),
+            Some(second) => {
+                sides.windows(2).map(|pair| self.first.fit(&pair[0]).min(second.fit(&pair[1]))).max()
+            }
+        };
+        let most = if self.is_matter && sides.len() > 1 { Fit::Doubtful } else { Fit::Yes };
+        best.unwrap_or(Fit::No).min(most)
     }
 
     /// Whether parties' names are known to be shortened so, as in `Transp`.

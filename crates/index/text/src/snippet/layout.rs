@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{
     endnotes::Endnotes,
-    parts::{Part, Parts},
+    parts::{Part, Parts, heading_starts},
     star_pages::Pages,
 };
 
@@ -12,13 +12,15 @@ use super::{
 pub struct Layout<'a> {
     pages: Pages<'a>,
     parts: Parts,
+    headings: Vec<usize>,
 }
 
 impl<'a> Layout<'a> {
     /// `citations` are the values of the filing's field for those.
     pub fn of(text: &'a str, citations: &[&'a str]) -> Self {
         let notes = Endnotes::of(text);
-        Self { pages: Pages::of(text, citations, &notes), parts: Parts::of(text, &notes) }
+        let (pages, parts) = (Pages::of(text, citations, &notes), Parts::of(text, &notes));
+        Self { pages, parts, headings: heading_starts(text) }
     }
 
     /// The citation that its pages belong to.
@@ -40,9 +42,10 @@ impl<'a> Layout<'a> {
         self.parts.of_bytes(bytes)
     }
 
-    /// Whether the bytes begin in one known part and end in another.
+    /// Whether an opinion's heading stands within the bytes, or they lead into the notes of another part.
     pub fn spans_opinions(&self, bytes: &Range<usize>) -> bool {
         let [first, last] = [bytes.start, bytes.end - 1].map(|at| self.parts.around(at).0);
-        first.zip(last).is_some_and(|(first, last)| first != last)
+        let next = self.headings.get(self.headings.partition_point(|&at| at <= bytes.start));
+        next.is_some_and(|&at| at < bytes.end) || first.zip(last).is_some_and(|(first, last)| first != last)
     }
 }

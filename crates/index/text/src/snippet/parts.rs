@@ -70,6 +70,11 @@ impl Parts {
     }
 }
 
+/// The byte at which each opinion begins, whether or not its part is known.
+pub(super) fn heading_starts(text: &str) -> Vec<usize> {
+    opinions(text).into_iter().map(|(at, _)| at).collect()
+}
+
 /// The headings, after a stretch for the caption.
 fn opinions(text: &str) -> Vec<(usize, Start<'_>)> {
     let mut starts = vec![(0, Start::Opinion(None))];

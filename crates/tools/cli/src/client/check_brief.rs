@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::{
     Client, ClientOptions,
     api::{
-        CheckRequest, CheckedCitation, CheckedQuotation, CitationStatus, OpenedReceipt, Part, PinStatus,
+        CheckRequest, CheckedCitation, CheckedQuotation, CitationStatus, OpenedReceipt, PinStatus,
         QuotationStatus, Session, Stages, Unchecked,
     },
 };
@@ -34,7 +34,7 @@ pub struct Args {
     /// Write a receipt to this new file. `tidemark receipt FILE` shows the draft's findings at any later time
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
-    /// Fail if any citation, quotation or page has a fault
+    /// Fail unless all that may be a case's citation, page or quotation was tested, and has no fault
     #[arg(long)]
     strict: bool,
     /// Refuse an answer that is staler than this, such as 2s
@@ -64,7 +64,7 @@ fn read_draft(path: &Path, is_strict: bool) -> Result<String> {
         // A filed brief often has scanned exhibits, and a draft has changes that are yet to be accepted.
         let reader = Reader {
             program: env::current_exe()?,
-            leniency: Leniency { allow_gaps: true, accept_changes: true },
+            leniency: Leniency { allow_gaps: true, accept_changes: true, as_draft: true },
         };
         let document = reader.read(bytes.chain(source)).map_err(anyhow::Error::msg)?;
         document.left_out.iter().for_each(|part| note(format!("Warning: the check leaves out {part}.")));
@@ -95,7 +95,13 @@ pub async fn run(args: Args) -> Result<()> {
     args.format.print(&checked, |it| describe(&request.text, &it.citations, &it.unchecked, &it.stages))?;
     let faults = checked.citations.iter().filter(|citation| citation.has_fault()).count();
     ensure!(!args.strict || faults == 0, "found a fault in {}", count(faults as u64, "citation"));
+    let untested = count_untested(&checked.unchecked);
+    ensure!(!args.strict || untested == 0, "could not check {}", count(untested, "place"));
     Ok(())
+}
+
+fn count_untested(unchecked: &[Unchecked]) -> u64 {
+    unchecked.iter().filter(|it| it.may_be_of_a_case()).count() as u64
 }
 
 pub fn describe_receipt(opened: &OpenedReceipt) -> String {
@@ -135,12 +141,18 @@ impl Draft {
         on_one_line(&String::from_iter(self.characters.get(start as usize..end as usize).unwrap_or_default()))
     }
 
-    fn citation_rows(&self, citation: &CheckedCitation) -> Vec<[String; 3]> {
+    /// `unchecked` is in order.
+    fn citation_rows(&self, citation: &CheckedCitation, unchecked: &[Unchecked]) -> Vec<[String; 3]> {
+        let later = &unchecked[unchecked.partition_point(|it| it.start < citation.start)..];
         let verdict = match citation.status {
             CitationStatus::NotFound => "NOT FOUND",
+            CitationStatus::Other => "NOT PASSED",
             CitationStatus::NameDiffers => "NAME DIFFERS",
             CitationStatus::Found if citation.pin == Some(PinStatus::Wrong) => "NO SUCH PAGE",
             CitationStatus::Found if citation.other_year.is_some() => "WRONG YEAR",
+            CitationStatus::Found if later.first().is_some_and(|it| it.start < citation.end) => {
+                "PARTLY CHECKED"
+            }
             CitationStatus::Found => "found",
         };
         let mut what = self.excerpt(citation.start, citation.end);
@@ -156,11 +168,14 @@ impl Draft {
     fn quotation_rows(&self, quotation: &CheckedQuotation) -> Vec<[String; 3]> {
         let mut verdict = match (quotation.status, &quotation.page, quotation.pin) {
             (QuotationStatus::NotFound, ..) => "WORDS NOT FOUND".into(),
+            (QuotationStatus::Other, ..) | (.., Some(PinStatus::Other)) => "NOT PASSED".into(),
             (_, Some(page), Some(PinStatus::Wrong)) => format!("WRONG PAGE: at {page}"),
             (_, Some(page), _) => format!("quoted at {page}"),
             (_, None, _) => "quoted, page unknown".into(),
         };
-        verdict.extend(quotation.part.filter(|&part| part != Part::Majority).map(|part| format!(", {part}")));
+        if quotation.status == QuotationStatus::Found {
+            verdict += &quotation.part.map_or(", part unknown".into(), |part| format!(", {part}"));
+        }
         let words = format!("  \"{}\"", self.excerpt(quotation.start, quotation.end));
         let nearest = quotation.source.iter().filter(|_| quotation.status == QuotationStatus::NotFound);
         let nearest = nearest
@@ -179,11 +194,11 @@ fn describe(
     let rest = unchecked.iter().map(|it| {
         [
             draft.line(it.start),
-            "not checked".into(),
-            format!("{}: {}", it.kind, draft.excerpt(it.start, it.end)),
+            if it.may_be_of_a_case() { "NOT CHECKED" } else { "not checked" }.into(),
+            format!("{it}: {}", draft.excerpt(it.start, it.end)),
         ]
     });
-    let rows = Vec::from_iter(citations.iter().flat_map(|it| draft.citation_rows(it)).chain(rest));
+    let rows = Vec::from_iter(citations.iter().flat_map(|it| draft.citation_rows(it, unchecked)).chain(rest));
     let findings =
         if rows.is_empty() { String::new() } else { table(["line", "finding", "draft"], rows) + "\n\n" };
     let lacking = all_stages.iter().filter_map(|(index, stage)| {
@@ -191,9 +206,10 @@ fn describe(
         Some(format!("\nWarning: the {index} index has not received {filings}."))
     });
     format!(
-        "{findings}{}, {} with a fault. A case that is found may still be bad law.{}\n\n{}",
+        "{findings}{}, {} with a fault, and {} not checked. A case that is found may still be bad law.{}\n\n{}",
         count(citations.len() as u64, "case citation"),
         citations.iter().filter(|citation| citation.has_fault()).count(),
+        count(count_untested(unchecked), "place"),
         String::from_iter(lacking),
         stages(all_stages),
     )

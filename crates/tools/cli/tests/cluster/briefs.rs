@@ -72,8 +72,13 @@ async fn each_citation_quotation_and_page_of_a_draft_is_judged() {
     );
 
     std::fs::write(desk.path().join("draft.txt"), DRAFT).unwrap();
-    let findings =
-        ["quoted at 101", "WORDS NOT FOUND", "WRONG PAGE: at 102, dissent", "NAME DIFFERS", "4 with a fault"];
+    let findings = [
+        "quoted at 101, majority",
+        "WORDS NOT FOUND",
+        "WRONG PAGE: at 102, dissent",
+        "NAME DIFFERS",
+        "4 with a fault",
+    ];
     assert_says(&desk.run(&cluster, "check-brief draft.txt --receipt kept").await.unwrap(), &findings);
     assert_says(&desk.run(&cluster, "receipt kept").await.unwrap(), &findings);
     assert_eq!(desk.json(&cluster, "check-brief draft.txt").await["citations"], answer["citations"]);

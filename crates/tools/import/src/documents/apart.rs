@@ -37,8 +37,9 @@ pub struct Reader {
 impl Reader {
     /// The error says what is wrong with the file.
     pub fn read(&self, file: impl Read) -> Result<Document, String> {
+        let Leniency { allow_gaps, accept_changes, as_draft } = self.leniency;
         let options =
-            [("--allow-gaps", self.leniency.allow_gaps), ("--accept-changes", self.leniency.accept_changes)];
+            [("--allow-gaps", allow_gaps), ("--accept-changes", accept_changes), ("--as-draft", as_draft)];
         let mut command = Command::new(&self.program);
         command.arg(READER_COMMAND).args(options.iter().filter(|it| it.1).map(|it| it.0));
         // What a panic prints may quote the file.
@@ -98,7 +99,7 @@ impl Documents {
             return Ok(Self::default());
         }
         let reader =
-            Reader { program, leniency: Leniency { allow_gaps: input.allow_gaps, accept_changes: false } };
+            Reader { program, leniency: Leniency { allow_gaps: input.allow_gaps, ..Leniency::default() } };
         let (spool, end) = (tempfile::tempfile()?, AtomicU64::new(0));
         let read_one = |path: &PathBuf| -> io::Result<Result<_, BadInput>> {
             let place = Place::file(path);

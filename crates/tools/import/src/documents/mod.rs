@@ -21,7 +21,13 @@ pub struct Leniency {
     /// Read a Word file as if its tracked changes were accepted, whatever shapes lie over it
     #[arg(long)]
     pub accept_changes: bool,
+    /// Read it for a check of its quotations: begin the lines of indented blocks with `> `, and set footnotes apart
+    #[arg(long)]
+    pub as_draft: bool,
 }
+
+/// Begins each line of an indented block of a draft, as in Markdown.
+const BLOCK_MARK: &str = "> ";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Document {

@@ -5,7 +5,7 @@ use tidemark_import::documents::{Fault, Leniency, read};
 
 use crate::typeset::{Page, line, pdf};
 
-const GAPS: Leniency = Leniency { allow_gaps: true, accept_changes: false };
+const GAPS: Leniency = Leniency { allow_gaps: true, accept_changes: false, as_draft: false };
 /// Over the word that [`secret`] draws.
 const BAR: &str = "198 696 70 14";
 

@@ -104,7 +104,9 @@ fn tracked_changes_refuse_a_filing_and_are_accepted_in_a_draft() {
     );
     assert_eq!(read(docx(&changed, &[]), Leniency::default()).unwrap_err(), Fault::TrackedChanges);
     assert_eq!(
-        read(docx(&changed, &[]), Leniency { accept_changes: true, allow_gaps: false }).unwrap().text,
+        read(docx(&changed, &[]), Leniency { accept_changes: true, allow_gaps: false, as_draft: false })
+            .unwrap()
+            .text,
         "It is granted"
     );
     let notes = format!(r#"<w:footnote w:id="1">{changed}</w:footnote>"#);
@@ -244,7 +246,8 @@ fn text_that_is_squeezed_cut_off_or_on_a_dark_pattern_refuses_the_file_and_is_ne
             let file = docx(&(paragraph("", "Public.") + body), &[]);
             let refusal = read(file.clone(), Leniency::default()).expect_err(body).to_string();
             assert!(refusal.starts_with("paragraph ") && refusal.contains(cause), "{refusal}: {body}");
-            let rest = read(file, Leniency { allow_gaps: true, accept_changes: false }).unwrap();
+            let rest =
+                read(file, Leniency { allow_gaps: true, accept_changes: false, as_draft: false }).unwrap();
             assert!(
                 rest.has_gaps && rest.text.starts_with("Public.") && !rest.text.contains("Zeb"),
                 "{body}"
@@ -285,7 +288,7 @@ fn text_that_is_squeezed_cut_off_or_on_a_dark_pattern_refuses_the_file_and_is_ne
 }
 
 fn stores_the_name(body: &str) -> bool {
-    let rest = read(docx(body, &[]), Leniency { allow_gaps: true, accept_changes: false });
+    let rest = read(docx(body, &[]), Leniency { allow_gaps: true, accept_changes: false, as_draft: false });
     rest.is_ok_and(|it| it.text.contains("Zebulon"))
 }
 
@@ -349,7 +352,8 @@ fn text_under_a_shaded_frame_is_never_given() {
         framed("none", "", "<w:r><inline><pic/></inline></w:r>"),
         table(&[row("", &[(black, &framed("none", "", ""))])]),
     ] {
-        let refusal = read(after_name(&frame), Leniency { allow_gaps: true, accept_changes: false });
+        let refusal =
+            read(after_name(&frame), Leniency { allow_gaps: true, accept_changes: false, as_draft: false });
         assert!(refusal.expect_err(&frame).to_string().contains("a shaded frame"), "{frame}");
     }
     for frame in [framed("around", black, ""), framed("none", "", &run("", "7"))] {
@@ -415,7 +419,8 @@ fn text_that_a_part_of_a_tables_style_darkens_is_never_given() {
             .map(|names| row("", &[("", &paragraph("", names[0])), ("", &paragraph("", names[1]))]));
         let own = format!(r#"<w:tblPr><w:tblStyle w:val="T"/><w:tblLook {look}/></w:tblPr>"#);
         let file = docx(&format!("<w:tbl>{own}{}</w:tbl>", rows.concat()), &[("styles", &style)]);
-        let rest = read(file.clone(), Leniency { allow_gaps: true, accept_changes: false }).unwrap();
+        let rest = read(file.clone(), Leniency { allow_gaps: true, accept_changes: false, as_draft: false })
+            .unwrap();
         assert_eq!(matches!(read(file, Leniency::default()), Err(Fault::Covered(_))), rest.has_gaps);
         Vec::from_iter(rest.text.split_whitespace()).join(" ")
     };
@@ -440,6 +445,8 @@ fn a_picture_in_front_of_empty_lines_is_taken() {
     let picture =
         format!(r#"<w:r><anchor>{place}<extent cx="900000" cy="200000"/><wrapNone/><pic/></anchor></w:r>"#);
     let file = docx(&format!("{}<w:p>{picture}</w:p><w:p/><w:p/>", paragraph("", "So ordered.")), &[]);
-    assert!(read(file.clone(), Leniency { allow_gaps: false, accept_changes: true }).is_ok());
+    assert!(
+        read(file.clone(), Leniency { allow_gaps: false, accept_changes: true, as_draft: false }).is_ok()
+    );
     assert!(read(file, Leniency::default()).is_ok(), "a signature fails its file");
 }

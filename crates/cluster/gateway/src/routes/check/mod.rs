@@ -22,7 +22,7 @@ use tidemark_env::Env;
 use tidemark_wire::shard::{Case, Fetch, Fetched, GetDocument};
 use tokio::time::Instant;
 
-use findings::{Meant, Tested};
+use findings::{Meant, Report, Tested};
 
 use super::{
     reading::Reading,
@@ -127,14 +127,16 @@ async fn attempt(
 
     let (meant, left_out) = attempt.resolve().await?;
     let tested = attempt.test(&meant).await?;
-    let (citations, unchecked, cited) = findings::report(draft, &meant, tested);
+    let draft = draft.clone();
+    let report = move || Report::of(&draft, &meant, &tested);
+    let Report { citations, unchecked, named } = off_thread(env, attempt.pin.wanted.deadline, report).await?;
     evidence.left_out = Some(left_out);
     let stages = attempt.pin.stages(&evidence, &Index::ALL).await?;
     views.note_answered(view.at);
     let staleness_ms = stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
     let session = Session(view.at);
     let answer = CheckResponse { citations, unchecked, stages, staleness_ms, session, receipt: None };
-    Ok((answer, cited.into_iter().map(hit).collect()))
+    Ok((answer, named.into_values().map(hit).collect()))
 }
 
 fn hit(Fetched { id, revisions, stamp, fields, .. }: Fetched) -> Hit {
@@ -168,13 +170,13 @@ impl Attempt<'_> {
         Ok((meant, left_out.map(|keys| keys.len() as u32)))
     }
 
-    /// Reads each filing once, and its text only if a quotation or a page needs it.
+    /// Reads each filing once, and its text only if a quotation, a page or a name needs it.
     async fn test(&self, meant: &[Meant]) -> Result<BTreeMap<DocKey, Tested>, Failure> {
         let Self { pin, view, .. } = self;
         let (mut bare, mut read) = (BTreeSet::new(), BTreeMap::<DocKey, Vec<_>>::new());
         for (place, (citation, meant)) in self.draft.citations.iter().zip(meant).enumerate() {
             for candidate in &meant.candidates {
-                match citation.pin.is_some() || !citation.quotations.is_empty() {
+                match citation.pin.is_some() || !citation.quotations.is_empty() || meant.needs_caption() {
                     true => read.entry(candidate.key).or_default().push((place, candidate.citation.clone())),
                     false => _ = bare.insert(candidate.key),
                 }

@@ -27,6 +27,7 @@ pub fn add_findings(opened: &mut OpenedReceipt, (citations, mut unchecked): Find
         start: it.start,
         end: it.end,
         kind: UncheckedKind::Quotation,
+        reason: None,
     }));
     if !withheld.is_empty() {
         unchecked.sort_by_key(|it| (it.start, it.end, it.kind == UncheckedKind::Quotation));

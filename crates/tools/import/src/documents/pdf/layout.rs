@@ -6,9 +6,11 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
+    blocks::{self, Row},
     canvas::Canvas,
     words::{SPACE, Word, upright, usual},
 };
+use crate::documents::BLOCK_MARK;
 
 /// Ruled paper and transcripts number at least this many lines.
 const RULED_LINES: usize = 20;
@@ -26,14 +28,14 @@ struct Line {
     size: f64,
 }
 
-pub fn text(words: Vec<Word>, canvas: &Canvas) -> String {
+pub fn text(words: Vec<Word>, canvas: &Canvas, as_draft: bool) -> String {
     let mut by_turn = BTreeMap::<_, Vec<Word>>::new();
     words.into_iter().for_each(|word| by_turn.entry(word.turn).or_default().push(word));
     let mut directions = Vec::from_iter(by_turn.into_values());
     directions.sort_by_key(|words| words.iter().map(|word| word.letters.len()).sum::<usize>());
     let Some(mut body) = directions.pop() else { return String::new() };
     drop_line_numbers(&mut body, canvas.bounds.height());
-    let mut text = written(&in_reading_order(lines(body)), canvas);
+    let mut text = written(&in_reading_order(lines(body)), canvas, as_draft);
     // A watermark, or a stamp along the margin, must not part a sentence.
     let asides = String::from_iter(directions.into_iter().flat_map(lines).map(|line| line.text() + "\n\n"));
     match text.find(".\n\n") {
@@ -221,17 +223,35 @@ fn drawn_in_turn(all: &[Line], band: Range<usize>, gutter: f64) -> Option<Range<
     (beside.len() > 1 && last_left < first_right).then_some(beside.start..end)
 }
 
-fn written(all: &[Line], canvas: &Canvas) -> String {
-    let (mut text, notes) = (String::new(), first_footnote(all, canvas));
-    for (place, line) in all.iter().enumerate() {
+fn written(all: &[Line], canvas: &Canvas, as_draft: bool) -> String {
+    let notes = first_footnote(all, canvas).or_else(|| first_unruled_footnote(all).filter(|_| as_draft));
+    let rows = Vec::from_iter(all.iter().enumerate().map(|(place, line)| Row {
+        text: line.text(),
+        left: line.left(),
+        size: line.size,
+        begins_paragraph: place > 0 && begins_paragraph(all, place),
+    }));
+    let in_block = if as_draft { blocks::rows_in_blocks(&rows) } else { vec![false; rows.len()] };
+    let mut text = String::new();
+    for (place, row) in rows.iter().enumerate() {
         if notes == Some(place) {
             text.extend(["\n", FOOTNOTE_RULE, "\n"]);
-        } else if place > 0 && begins_paragraph(all, place) {
+        } else if row.begins_paragraph {
             text.push('\n');
         }
-        text.extend([&line.text(), "\n"]);
+        text.extend([if in_block[place] { BLOCK_MARK } else { "" }, &row.text, "\n"]);
     }
     text
+}
+
+/// The first line that begins with a raised number which a line above it calls.
+fn first_unruled_footnote(all: &[Line]) -> Option<usize> {
+    (1..all.len()).filter(|&place| all[place].is_raised(&all[place].words[0], 0)).take(8).find(|&place| {
+        let label = all[place].text();
+        let call =
+            String::from_iter(label.chars().map_while(|it| Some(RAISED_DIGITS[it.to_digit(10)? as usize])));
+        !call.is_empty() && all[..place].iter().any(|line| line.text().contains(&call))
+    })
 }
 
 /// The first line below a rule from the margin that underlines nothing, if it has a raised number or smaller type.

@@ -1,6 +1,7 @@
 //! A PDF file's pages: what each [draws](canvas), which of its letters [can be seen](sight), and [in what order](layout).
 
 mod annotations;
+mod blocks;
 mod canvas;
 mod coats;
 mod layout;
@@ -18,6 +19,7 @@ use hayro_interpret::{
     },
 };
 use tidemark_core::limits::PAGED_TEXT_START;
+use tidemark_text::running_footers;
 
 use self::{
     canvas::Canvas,
@@ -60,7 +62,7 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
         } else if is_scan(&canvas, &seen) {
             scanned.push(number);
         }
-        pages.push(layout::text(seen.words, &canvas));
+        pages.push(layout::text(seen.words, &canvas, leniency.as_draft));
     }
 
     let gaps: [(_, fn(_) -> _, _); 4] = [
@@ -79,7 +81,32 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
     }
     let has_gaps = !left_out.is_empty();
     left_out.extend(Places::of("page", unseen).map(|places| format!("the invisible text of {places}")));
-    Ok(Document { text: format!("{PAGED_TEXT_START}{}", pages.join("\x0c")), left_out, has_gaps })
+    let text =
+        if leniency.as_draft { pages.join("\x0c") } else { with_long_footers_last(&pages.join("\x0c")) };
+    Ok(Document { text: format!("{PAGED_TEXT_START}{text}"), left_out, has_gaps })
+}
+
+/// A phrase passes over a short footer only. So a longer one that parts a sentence moves to the text's end.
+fn with_long_footers_last(text: &str) -> String {
+    const MOST_LINES: usize = 3;
+    const MOST_WORDS: usize = 20;
+    let (mut result, mut start) = (String::new(), 0);
+    let mut moved = Vec::<&str>::new();
+    for footer in running_footers(text) {
+        let (body, own) = (&text[start..footer.start], &text[footer.clone()]);
+        let is_long = own.lines().filter(|it| !it.is_empty()).count() > MOST_LINES
+            || own.split_whitespace().count() > MOST_WORDS;
+        let is_parting = text[footer.end..].len() > 1 && !body.trim_end().ends_with(['.', ':']);
+        if is_long && is_parting {
+            result.extend([body.trim_end(), "\n"]);
+            moved.push(own);
+        } else {
+            result.extend([body, own]);
+        }
+        start = footer.end;
+    }
+    result.extend(moved.into_iter().flat_map(|footer| ["\n", footer]));
+    result
 }
 
 fn check_catalog(pdf: &Pdf) -> Result<(), Fault> {

@@ -10,11 +10,14 @@ use roxmltree::{Node, NodeId};
 use super::{
     attribute, child, name,
     numbering::Numbering,
-    room::{cut_off, is_crushed, is_left_of_its_cell},
+    room::{cut_off, is_crushed, is_left_of_its_cell, is_set_off},
     shapes::{is_covering_frame, may_cover},
     styles::{Look, Styles},
 };
-use crate::{documents::is_telling, source::markup::Font};
+use crate::{
+    documents::{BLOCK_MARK, is_telling},
+    source::markup::Font,
+};
 
 const ADDED: [&str; 3] = ["ins", "moveTo", "cellIns"];
 const REMOVED: [&str; 3] = ["del", "moveFrom", "cellDel"];
@@ -24,6 +27,8 @@ pub struct Writer<'s, 'a, 'i> {
     numbering: Numbering<'a, 'i>,
     /// In points.
     page_width: f32,
+    /// Whether indented paragraphs are marked.
+    pub marks_blocks: bool,
     pub paragraphs: Vec<String>,
     /// The paragraphs, counted from 1, that have left text out, each with the cause.
     pub unread: Vec<(usize, Look)>,
@@ -55,6 +60,7 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
             styles,
             numbering,
             page_width,
+            marks_blocks: false,
             paragraphs,
             unread,
             boxes,
@@ -145,6 +151,13 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
         self.children(paragraph, Some(paragraph));
         if let Some(label) = label.filter(|_| !self.open[start..].trim().is_empty()) {
             self.open.insert_str(start, &(label + " "));
+        }
+        if self.marks_blocks
+            && start == 0
+            && !self.open.trim().is_empty()
+            && is_set_off(paragraph, self.styles)
+        {
+            self.open = format!("{BLOCK_MARK}{}", self.open.trim().replace('\n', &format!("\n{BLOCK_MARK}")));
         }
         // A table's row is one paragraph, unless a cell has several.
         let ends_cell = paragraph

@@ -114,6 +114,7 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
 
     let styles = Styles::of(styles.root_element());
     let mut writer = Writer::new(&styles, Numbering::of(numbering.root_element()), room::page_width(body));
+    writer.marks_blocks = leniency.as_draft;
     writer.blocks(body);
     margins.iter().for_each(|margin| writer.margin(margin.root_element()));
     writer.notes(notes.each_ref().map(Xml::root_element));

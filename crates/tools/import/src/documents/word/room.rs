@@ -107,6 +107,15 @@ pub fn is_crushed<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>, page
     height < LEAST_LINE * size || edges.iter().any(|it| !(-MARGIN_POINTS..page_width).contains(it))
 }
 
+/// Whether all its lines are indented, or its style is one for quotations.
+pub fn is_set_off<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> bool {
+    const LEAST_POINTS: f32 = 14.0;
+    let Indents { first, start, .. } = Indents::of(paragraph, styles);
+    let is_for_quotations =
+        |style: Node| attribute(style, "styleId").is_some_and(|id| id.to_lowercase().contains("quot"));
+    first.min(start) >= LEAST_POINTS || styles.of_paragraph(paragraph).any(is_for_quotations)
+}
+
 /// Whether a line starts so far left of its cell that whole letters are cut off.
 pub fn is_left_of_its_cell<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> bool {
     let holder = paragraph.ancestors().find(|it| ["tc", "txbxContent"].contains(&name(*it)));

@@ -1,0 +1,270 @@
+//! Finds whatever in a draft looks like a citation, a case's name, a page, a year or a quotation, and was not read as one.
+//!
+//! It looks at the raw draft, and shares no code with the [parser](crate::draft). So a form that the parser does not know, or
+//! takes for something else, is listed and does not pass in silence.
+
+use std::{ops::Range, sync::LazyLock};
+
+use regex::Regex;
+
+/// What the parser made of one code point.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cover {
+    /// It is no part of the prose, as a line's number or a link's address is not.
+    Layout,
+    Unread,
+    /// Of a name that is tested or listed.
+    Name,
+    /// Of a case's citation, page or year that is tested.
+    Case,
+    /// Of a quotation, or of something that is listed or known to be no case.
+    Settled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shape {
+    /// A citation, a name or an `Id.`
+    Authority,
+    /// A page or a year after a citation.
+    Number,
+    Quotation,
+}
+
+/// Of the words beside a lone quotation mark that are listed.
+const MOST_QUOTED_POINTS: usize = 1000;
+
+/// `~` stands for a space or a mark of emphasis.
+fn pattern(written: &str) -> Regex {
+    Regex::new(&written.replace('~', r"[\s*_]")).expect("the pattern is valid")
+}
+
+/// A volume, abbreviations, and a page or a blank.
+static CITATION: LazyLock<Regex> = LazyLock::new(|| {
+    let word =
+        r"(?:[A-Z][A-Za-z'’]{0,9}\.|[A-Z][a-z]?[A-Z][A-Za-z]{0,4}|[0-9](?:d|nd|rd|th)|Ct|Ed|App|Supp|So)";
+    let name = format!(r"(?:[A-Z][a-z]{{0,12}}~+(?:&~+)?)?{word}(?:~*(?:&~*)?{word}){{0,5}}");
+    pattern(&format!(
+        r"(?-u:\b)([0-9]{{1,4}})~*({name})(?:~*\([^()]{{1,20}}\))?(?:,?~+at)?[\s*]*([0-9]+|__+|--+|—)"
+    ))
+});
+/// Abbreviations of what reports no cases.
+static NO_REPORTER: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"U\.?~*S\.?~*C(?:\.|A|S|$)|C\.?~*F\.?~*R|Stat|Rev\.|Cong|Reg\.|Rec\.|Code|Const|L\.~*[JQ]\.|(?:^|[a-z]\.~*)J\.|R\.~*(?:Civ|Crim|Evid|App|Bankr)",
+        r"|Sess\.|Doc|Nos?\.|ECF|Dkt|Exh?\.|Tr\.|Pub\.|Art\.|Sec\.|RCW|ILCS|NYCRR|Jur\.|C\.~*J\.~*S|Comp\.|Ann\.|Laws|Acts|Vol\.",
+        r"|^(?:App\.|Appx\.|R\.|J\.~*A\.|JA|ROA\.?|S?ER|AA|[CR]T|RR|CR|FR|[AP]\.?M\.?|Id\.|Ibid\.|Pp?\.|St\.|Ave\.)$",
+        r"|^(?:Jan|Feb|Mar|Apr|Aug|Sept?|Oct|Nov|Dec)\.$",
+    ))
+});
+/// `2019-Ohio-1234`, `slip op.`, and a court with a year in parentheses.
+static OTHER_CITATION: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?:19|20)[0-9]{2}-[A-Z][A-Za-z]{1,5}-([0-9]+)|[Ss]lip~+(op)",
+        r"|\((?:[A-Z0-9][^()]{0,20})?(?:Cir\.|[NSEWMC]\.~?D\.|D\.~?[A-Z]|Ct\.|Dept|Ch\.|U\.~?S\.)[^()a-z]?[^()]{0,30}~((?:18|19|20)[0-9]{2})\)",
+    ))
+});
+static NAME: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(\S+)~+(v\.?|vs\.?|versus|VS\.)~+(?:\p{Lu}|[0-9$]|de |van )\S*|(\p{Lu}\S*)~+(v\.)~*\S+",
+        r"|()((?:[Ii]n~+[Rr]e:?|IN~+RE:?|Ex~+[Pp]arte|EX~+PARTE|Matter~+of))~+(?:the~+)?\p{Lu}\S*",
+    ))
+});
+/// These stand before the `v.` of the draft's own caption.
+static ROLE: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r"(?i)(?:plaintiff|petitioner|appellant|appellee|respondent|defendant|movant|applicant)[s()]*[,.;*_]*$|^[):|]+$",
+    )
+});
+static SHORT_FORM: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?:^|[^\p{L}])([Ii]d\.|[Ii]bid|supra)"));
+/// One more page, note or year, and what leads to it.
+static FURTHER_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"^(?:[ ,&*_¶\u{a0}\-–—]|\r?\n|and|at|to|et seq\.|f?nn?\.|pp?\.|pages?|notes?|slip op\.|\[\^?[0-9]{1,3}\]|[AB]\b)*",
+        r"(?:([0-9]+)|[(\[](?:[A-Z0-9][^()\[\]]{0,40}[ .,]|decided |en banc,? )?(1[6-9][0-9]{2}|2[0-9]{3})(?:[ ,;][^()\[\]]{0,30})?[)\]])",
+    ))
+});
+static MARK: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r#"["“”„‟«»‹›「」＂]|‘‘|’’|``|''|(?:^|[\s(—:])(['‘`])[\p{L}\[.…$]"#));
+static ITEM: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"^[>\s*_]*(?:\(?(?:[0-9]{1,3}|[A-Za-z]|[ivxIVX]+)[.)]|[-•*+])\s"));
+
+struct Detector<'a> {
+    draft: &'a str,
+    cover: &'a [Cover],
+    /// The byte at which each code point begins.
+    starts: Vec<usize>,
+    found: Vec<(Range<u32>, Shape)>,
+}
+
+/// In code points. `cover` has one entry for each.
+pub fn unread(draft: &str, cover: &[Cover]) -> Vec<(Range<u32>, Shape)> {
+    let starts = draft.char_indices().map(|(at, _)| at).collect();
+    let mut detector = Detector { draft, cover, starts, found: Vec::new() };
+    detector.citations();
+    detector.names();
+    detector.short_forms();
+    detector.marks();
+    detector.blocks();
+    detector.found
+}
+
+fn lower_case_words(text: &str) -> usize {
+    text.split_whitespace().filter(|word| word.starts_with(char::is_lowercase)).count()
+}
+
+impl Detector<'_> {
+    fn point(&self, byte: usize) -> usize {
+        self.starts.partition_point(|&start| start < byte)
+    }
+
+    fn cover_at(&self, byte: usize) -> Cover {
+        self.cover[self.point(byte)]
+    }
+
+    fn list(&mut self, bytes: Range<usize>, shape: Shape) {
+        self.found.push((self.point(bytes.start) as u32..self.point(bytes.end) as u32, shape));
+    }
+
+    fn citations(&mut self) {
+        let mut from = 0;
+        while let Some(found) = CITATION.captures_at(self.draft, from) {
+            let [volume, reporter, page] = [1, 2, 3].map(|it| found.get(it).expect("each must match"));
+            // One citation's page may be taken for the volume of the next.
+            from = page.start();
+            let is_section = self.draft[..volume.start()].trim_end().ends_with(['§', '¶', '$'])
+                || (volume.end() == reporter.start()
+                    && (reporter.len() == 2 || reporter.as_str().starts_with(char::is_numeric)));
+            match [volume, reporter, page].map(|it| self.cover_at(it.start())) {
+                [_, Cover::Case, _] => self.further_numbers(reporter.end()),
+                [Cover::Layout | Cover::Case, ..] | [_, Cover::Settled, _] => {}
+                _ if is_section || NO_REPORTER.is_match(reporter.as_str()) => {}
+                _ => self.list(volume.start()..page.end(), Shape::Authority),
+            }
+        }
+        for found in OTHER_CITATION.captures_iter(self.draft) {
+            let number = found.iter().skip(1).flatten().next().expect("one must match");
+            if matches!(self.cover_at(number.start()), Cover::Unread | Cover::Name) {
+                self.list(found.get_match().range(), Shape::Authority);
+            }
+        }
+    }
+
+    /// The pages and years that follow a case's citation.
+    fn further_numbers(&mut self, mut at: usize) {
+        const MOST: usize = 40;
+        for _ in 0..MOST {
+            let near = &self.draft[at..self.draft.floor_char_boundary(at + 200)];
+            let Some(found) = FURTHER_NUMBER.captures(near) else { return };
+            let number = found.get(1).or(found.get(2)).expect("one must match");
+            let after = &near[number.end()..];
+            let word = after.trim_start().split(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
+            // It is the next volume, or counts something, as in `5 Justices`.
+            let is_other = found.get(1).is_some()
+                && after.starts_with(char::is_whitespace)
+                && !["", "and", "et", "n", "nn", "fn", "to", "ff"].contains(&word);
+            let lead = &near[..number.start()];
+            if lead.matches('\n').count() > 1
+                || (is_other && !lead.contains("at") && self.cover_at(at + number.start()) != Cover::Layout)
+            {
+                return;
+            }
+            if matches!(self.cover_at(at + number.start()), Cover::Unread | Cover::Name) {
+                self.list(at + number.start()..at + number.end(), Shape::Number);
+            }
+            at += found.get_match().end();
+        }
+    }
+
+    fn names(&mut self) {
+        let mut from = 0;
+        while let Some(found) = NAME.captures_at(self.draft, from) {
+            let mut parts = found.iter().skip(1).flatten();
+            let [party, sign] = [(); 2].map(|()| parts.next().expect("each form has both"));
+            from = sign.end();
+            let is_prose = !sign.as_str().ends_with('.') && party.as_str().starts_with(char::is_lowercase);
+            if self.cover_at(sign.start()) == Cover::Unread && !is_prose && !ROLE.is_match(party.as_str()) {
+                self.list(found.get_match().range(), Shape::Authority);
+            }
+        }
+    }
+
+    fn short_forms(&mut self) {
+        for word in SHORT_FORM.captures_iter(self.draft).filter_map(|it| it.get(1)) {
+            match self.cover_at(word.start()) {
+                Cover::Case => self.further_numbers(word.end()),
+                Cover::Unread | Cover::Layout if word.as_str() != "supra" => {
+                    self.list(word.range(), Shape::Authority)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn marks(&mut self) {
+        let mut listed_to = 0;
+        for found in MARK.captures_iter(self.draft) {
+            let mark = found.get(1).unwrap_or(found.get_match());
+            let (before, after) = (&self.draft[..mark.start()], &self.draft[mark.end()..]);
+            let is_inches = mark.as_str() == "\""
+                && before.ends_with(|it: char| it.is_ascii_digit())
+                && after.starts_with(' ');
+            if self.cover_at(mark.start()) != Cover::Unread
+                || is_inches
+                || mark.start() <= listed_to && listed_to > 0
+            {
+                continue;
+            }
+            let opens = !before.ends_with(|it: char| !it.is_whitespace() && !"([—:*_".contains(it))
+                && !after.starts_with(char::is_whitespace);
+            let is_free = |&point: &usize| {
+                let rest = &self.draft[self.starts[point]..];
+                matches!(self.cover[point], Cover::Unread | Cover::Layout)
+                    && !rest.starts_with(['"', '“', '”', '«', '»'])
+                    && !rest.starts_with("\n\n")
+            };
+            let own = self.point(mark.start())..self.point(mark.end());
+            let later = (own.end..self.cover.len()).take(MOST_QUOTED_POINTS).take_while(is_free).count();
+            let earlier = (0..own.start).rev().take(MOST_QUOTED_POINTS).take_while(is_free).count();
+            let points = if opens { own.end..own.end + later } else { own.start - earlier..own.start };
+            let byte = |point: usize| self.starts.get(point).copied().unwrap_or(self.draft.len());
+            let (start, words) = (byte(points.start), &self.draft[byte(points.start)..byte(points.end)]);
+            listed_to = start + words.len();
+            let bytes = start + words.len() - words.trim_start().len()..start + words.trim_end().len();
+            self.list(if bytes.is_empty() { mark.range() } else { bytes }, Shape::Quotation);
+        }
+    }
+
+    /// Prose whose lines are all marked with `>`, or stand further in than most paragraphs do.
+    fn blocks(&mut self) {
+        let draft = self.draft;
+        let lines = Vec::from_iter(draft.split_inclusive('\n'));
+        let is_marked = |line: &str| line.trim_start().starts_with('>');
+        let goes_on = |above: &&str, line: &&str| {
+            !line.trim().is_empty()
+                && !above.trim().is_empty()
+                && !above.trim_end().ends_with(':')
+                && is_marked(above) == is_marked(line)
+        };
+        let indent = |lines: &[&str]| {
+            let width = |it: char| if it == '\t' { 4 } else { 1 };
+            let each = lines
+                .iter()
+                .map(|line| line.chars().take_while(|it| matches!(it, ' ' | '\t')).map(width).sum());
+            each.min().unwrap_or(0_usize)
+        };
+        let is_prose = |lines: &&[&str]| lines.iter().map(|it| lower_case_words(it)).sum::<usize>() >= 6;
+        let paragraphs = Vec::from_iter(lines.chunk_by(goes_on).filter(is_prose));
+        let mut indents = Vec::from_iter(paragraphs.iter().map(|it| indent(it)));
+        indents.sort_unstable();
+        let Some(&usual) = indents.get(indents.len().saturating_sub(1) / 2) else { return };
+        for lines in paragraphs {
+            let start = lines[0].as_ptr().addr() - draft.as_ptr().addr();
+            let own = draft[start..start + lines.iter().map(|it| it.len()).sum::<usize>()].trim_end();
+            let first = start + own.find(char::is_alphabetic).expect("it has words");
+            let is_set_off = is_marked(own) || indent(lines) >= usual + 3;
+            if is_set_off && !ITEM.is_match(own) && self.cover_at(first) == Cover::Unread {
+                self.list(first..start + own.len(), Shape::Quotation);
+            }
+        }
+    }
+}
