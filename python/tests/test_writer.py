@@ -281,6 +281,16 @@ def test_a_call_that_is_interrupted_at_any_step_keeps_its_ops(gateway, monkeypat
     assert step > 50
 
 
+def test_no_signal_can_come_while_httpx_holds_a_lock(gateway):
+    entered = set()
+    sys.settrace(lambda frame, *_: entered.add(frame.f_globals.get("__name__", "").partition(".")[0]))
+    try:
+        gateway.client.writer("keyword").write([put("a")])
+    finally:
+        sys.settrace(None)
+    assert "tidemark" in entered and "httpcore" not in entered
+
+
 def test_no_watermark_passes_an_iterator_that_raised_until_its_ops_are_taken_back(gateway):
     def ops():
         yield put("read")

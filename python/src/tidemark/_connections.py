@@ -9,8 +9,11 @@ read, and redirects are not followed.
 import asyncio
 import os
 import ssl
+import threading
 import time
 from collections import defaultdict
+from contextvars import copy_context
+from queue import SimpleQueue
 
 import httpx
 
@@ -40,6 +43,28 @@ class Connections:
         return self._http
 
     def send(self, request: httpx.Request) -> Outcome:
+        """Only the main thread gets signals. One that came inside httpx could leave its pool locked."""
+        if threading.current_thread() is not threading.main_thread():
+            return self._send_here(request)
+        outcomes: SimpleQueue[Outcome | BaseException] = SimpleQueue()
+
+        def send_apart() -> None:
+            try:
+                outcomes.put(self._send_here(request))
+            except BaseException as error:
+                outcomes.put(error)
+
+        try:
+            threading.Thread(target=copy_context().run, args=[send_apart], daemon=True).start()
+        except RuntimeError:
+            # No thread can start while the interpreter exits.
+            return self._send_here(request)
+        outcome = outcomes.get()
+        if isinstance(outcome, BaseException) and not isinstance(outcome, httpx.TransportError):
+            raise outcome
+        return outcome
+
+    def _send_here(self, request: httpx.Request) -> Outcome:
         try:
             return self._own_pool().send(request)
         except httpx.TransportError as error:
