@@ -15,7 +15,7 @@ import httpx
 import pytest
 
 from tidemark import AsyncClient, Client, NotSaved, Put, TidemarkError, Unreachable
-from tidemark._stamps import Stamps, Start
+from tidemark._stamps import Stamp, Stamps, Start
 
 
 class Proxy(ThreadingHTTPServer):
@@ -163,6 +163,31 @@ def test_calls_that_were_kept_without_a_stamp_correct_the_writers_own_drafts_in_
     assert held_text(url, "own") == "third"
 
 
+def test_no_watermark_passes_a_kept_correction_that_lost_to_its_draft(url, proxy):
+    with Client(proxy.url) as client, Client(url) as other:
+        other.write("keyword", [Put("overdue", 1, text="draft")])
+        writer = client.writer("keyword", "overdue", patience=0)
+        fail_in_an_outage(proxy, writer, [Put("overdue", 1, text="corrected")])
+        with pytest.raises(NotSaved, match="before a watermark") as raised:
+            writer.write(complete_through=datetime.now(UTC))
+        assert "overdue" not in str(other.status())
+        fail_in_an_outage(proxy, writer, raised.value.ops)
+        writer.write(complete_through=datetime.now(UTC))
+        other.remove_writer("keyword", "overdue")
+    assert held_text(url, "overdue") == "corrected"
+
+
+def test_a_kept_put_replaces_the_writers_unanswered_one_that_has_landed(url, proxy):
+    with Client(proxy.url) as client:
+        writer = client.writer("keyword", patience=0)
+        with pytest.raises(Unreachable):
+            writer.write([Put("landed", 1, text="draft")])
+        proxy.deliver_kept()
+        fail_in_an_outage(proxy, writer, [Put("landed", 1, text="corrected")])
+        writer.write()
+    assert held_text(url, "landed") == "corrected"
+
+
 def test_the_batches_behind_one_that_failed_keep_their_calls_stamp(url, proxy, monkeypatch):
     monkeypatch.setattr("tidemark._delivery.BATCH_OPS", 1)
     with Client(proxy.url) as client:
@@ -261,7 +286,7 @@ def test_calls_that_begin_together_share_an_empty_write() -> None:
     assert stamps.pause_before_empty_write(given) == 0
     assert stamps.pause_before_empty_write(given) > 0
     stamps.note_saved(7, sent := time.monotonic())
-    assert (stamps.for_call(Start(sent - 0.001, 0)), stamps.for_call(Start(sent, 0))) == (7, None)
+    assert (stamps.for_call(Start(sent - 0.001, 0)), stamps.for_call(Start(sent, 0))) == (Stamp(7), None)
 
 
 @pytest.mark.parametrize(
@@ -271,7 +296,7 @@ def test_a_late_stamp_is_set_back_by_the_commits_that_its_delay_can_hold(monkeyp
     stamps = Stamps()
     monkeypatch.setattr("tidemark._stamps.time", SimpleNamespace(monotonic=lambda: answered))
     stamps.note_saved(1000, sent)
-    assert stamps.for_call(Start(0, 5)) == stamp
+    assert stamps.for_call(Start(0, 5)) == Stamp(stamp, may_be_low=stamp < 1000)
 
 
 def test_a_watermark_on_a_slow_link_is_given_more_commits_to_land_in(url: str, proxy: Proxy) -> None:

@@ -21,7 +21,7 @@ from ._landing import Landing
 from ._requests import Op, Patch, Query, encode, encode_op, encode_patch, encode_write, may_have_puts, several
 from ._results import Checked, Document, Held, Hold, Json, OpenedReceipt, Page, Saved, WithheldPut
 from ._session import Commits, Index
-from ._stamps import Stamps, Start
+from ._stamps import Stamp, Stamps, Start
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -273,7 +273,7 @@ class Calls:
 
     def write(self, index: Index, ops: Iterable[Op], *, wait: Wait = "saved") -> Call[Saved]:
         """One batch, which lands whole or not at all. `writer` takes any number of ops, and retries."""
-        stamp = (yield from self.take_stamp(index, self.start(index))) if may_have_puts(ops) else None
+        stamp = (yield from self.take_stamp(index, self.start(index))).commit if may_have_puts(ops) else None
         encoded = [encode_op(op) for op in ops]
         saved = yield from self.write_encoded(index, encoded, stamp=stamp, wait=wait)
         if saved.withheld:
@@ -325,7 +325,7 @@ class Calls:
         start, pauses = self.start("keyword"), Pauses(patience)
         while True:
             try:
-                return (yield from self.take_stamp("keyword", start))
+                return (yield from self.take_stamp("keyword", start)).commit
             except TidemarkError as error:
                 if not error.transient:
                     raise
@@ -338,7 +338,7 @@ class Calls:
         while True:
             try:
                 if is_overtaken:
-                    stamp = yield from self.take_stamp("keyword", self.start("keyword"))
+                    stamp = (yield from self.take_stamp("keyword", self.start("keyword"))).commit
                     stamps, is_overtaken = {"stamp": stamp, "first_stamp": first_stamp}, False
                 return (yield from self.write_encoded("keyword", batch, **stamps))
             except TidemarkError as error:
@@ -351,7 +351,7 @@ class Calls:
     def start(self, index: Index) -> Start:
         return Start(time.monotonic(), getattr(self.session, index))
 
-    def take_stamp(self, index: Index, start: Start) -> Call[int]:
+    def take_stamp(self, index: Index, start: Start) -> Call[Stamp]:
         stamps = self._stamps[index]
         while (stamp := stamps.for_call(start)) is None:
             if pause := stamps.pause_before_empty_write(start.time):

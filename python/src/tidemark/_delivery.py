@@ -1,8 +1,8 @@
 """A writer's logic: batches, retries, deletes that can't wait, and a watermark that never runs ahead.
 
 A call takes one stamp as it begins, which its puts keep, however late they are sent. If it ends before it has
-one, its puts go with a commit that was known when it began. That may be too low. Any put that loses is
-reported.
+one, a later call takes it, and sets it back to that beginning. That may be too low. Any put that loses is
+reported, and after such a loss the call sends no watermark.
 
 Calls that begin together have one stamp, yet the later must replace the earlier's put. So such a put takes
 the stamp that the earlier won with, plus one. An index keeps what it holds on a tie, so a correction that has
@@ -13,9 +13,9 @@ import logging
 import math
 import time
 from collections import OrderedDict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
-from itertools import groupby, islice, takewhile
+from itertools import groupby, islice
 from typing import Any
 
 from ._calls import Call, Calls, Pauses
@@ -24,6 +24,7 @@ from ._line import Entry, Line, Place, Queued, is_sound_put
 from ._requests import Delete, Op, Put, encode_op
 from ._results import Saved, WithheldPut
 from ._session import Index
+from ._stamps import Stamp
 
 # Half of a gateway's limit on ops, and an eighth of that on bytes. Larger batches save little.
 BATCH_OPS = 5000
@@ -118,10 +119,14 @@ class Delivery:
         try:
             queue = yield from self._stamped_queue(place)
             stamp = self._stamp_of(queue[0]) if queue else 0
-            alike = takewhile(lambda queued: self._stamp_of(queued) == stamp, queue)
-            batch = _batch((queued.entry.op for queued in alike), self._batch_bytes)
-            last = len(batch) == len(queue)
-            if last and complete_through:
+            batch = _batch((queued.entry.op for queued in self._alike(queue)), self._batch_bytes)
+            sent, last = list(islice(queue, len(batch))), len(batch) == len(queue)
+            for queued in sent:
+                queued.entry.was_sent = True
+            if last and complete_through and any(_may_be_low(queued.entry) for queued in sent):
+                # The watermark must wait for the outcome.
+                last = False
+            elif last and complete_through and not self._may_lack_correction():
                 lead = yield from self._clock_lead_ms()
                 watermark = {
                     "writer": self._name,
@@ -135,7 +140,7 @@ class Delivery:
             if error.status in (429, 503) and any(place.has_unsaved_puts() for place in self.line.due()):
                 yield from self._send_deletes()
             raise
-        self._note_outcomes(list(islice(queue, len(batch))), stamp, saved)
+        self._note_outcomes(sent, stamp, saved)
         if saved.unchecked:
             self._queue = None
             yield from self._send_deletes()
@@ -147,6 +152,23 @@ class Delivery:
             queue.popleft()
         return last
 
+    def _alike(self, queue: deque[Queued]) -> Iterator[Queued]:
+        """The first ops, as far as they have one stamp and no id's puts tie."""
+        stamp, puts = self._stamp_of(queue[0]) if queue else 0, set[tuple[str, int]]()
+        for queued in queue:
+            version = (op.id, op.revision) if is_sound_put(op := queued.entry.op) else None
+            if self._stamp_of(queued) != stamp or version in puts:
+                return
+            if version:
+                puts.add(version)
+            yield queued
+
+    def _may_lack_correction(self) -> bool:
+        """Whether a put has lost that may only have had too low a stamp."""
+        entries = self.line.entries()
+        _excuse_replaced(entries)
+        return any(entry.outcome == "lost" and _may_be_low(entry) for entry in entries)
+
     def _stamped_queue(self, own: Place) -> Call[deque[Queued]]:
         """`own` is the place of the call whose turn it is."""
         self._forget_other_history()
@@ -154,17 +176,16 @@ class Delivery:
             # This comes first, so that a call has its stamp even if it fails over an earlier call's ops.
             for place in self.line.due():
                 if place.stamp is None and place.has_unsaved_puts():
-                    if place is own or place.is_open():
-                        place.stamp = yield from self._calls.take_stamp(self._index, place.start)
-                    else:
-                        place.stamp = max(1, place.start.known)
+                    if not (place is own or place.is_open()):
+                        place.start = place.start._replace(is_late=True)
+                    place.stamp = yield from self._calls.take_stamp(self._index, place.start)
             calls = groupby(self.line.queue(), lambda queued: queued.entry.place)
             self._queue = deque(it for _, ops in calls for it in sorted(ops, key=self._stamp_of))
         return self._queue
 
     def _stamp_of(self, queued: Queued) -> int:
         """It is 0 for a call that has no puts."""
-        op, stamp = queued.entry.op, queued.entry.place.stamp or 0
+        op, stamp = queued.entry.op, (queued.entry.place.stamp or Stamp(0)).commit
         if self._won and is_sound_put(op):
             return max(stamp, self._won.get((op.id, op.revision), 0) + 1)
         return stamp
@@ -175,7 +196,7 @@ class Delivery:
         if self._won and next(reversed(self._won.values())) > known:
             self._won.clear()
         for place in self.line.due():
-            if place.stamp and place.stamp > known:
+            if place.stamp and place.stamp.commit > known:
                 place.stamp = self._queue = None
             if place.start.known > known:
                 place.start = place.start._replace(known=0)
@@ -244,6 +265,10 @@ def _lead_ms(commit_time: float, heard: float) -> int:
     return max(0, math.ceil((time.time() - cluster_time) * 1000))
 
 
+def _may_be_low(entry: Entry) -> bool:
+    return isinstance(entry.op, Put) and entry.place.stamp is not None and entry.place.stamp.may_be_low
+
+
 def _excuse_replaced(entries: list[Entry]) -> None:
     """A put that lost needs no report if a later one of the same writer was to replace it."""
     if all(entry.outcome != "lost" for entry in entries):
@@ -258,10 +283,14 @@ def _excuse_replaced(entries: list[Entry]) -> None:
 
 def _failure(entries: list[Entry]) -> TidemarkError | None:
     if lost := [entry.op for entry in entries if entry.outcome == "lost"]:
+        advice = "Write them again if they are still wanted"
+        if any(entry.outcome == "lost" and _may_be_low(entry) for entry in entries):
+            advice = (
+                "Their stamp came late, so that put may also be older. Write them again before a watermark"
+            )
         return NotSaved(
             "these puts have lost to another put of their revision, which may be a later correction: "
-            f"{_some([put.id for put in lost])}. All else is saved. "
-            "Write them again if they are still wanted",
+            f"{_some([put.id for put in lost])}. All other ops are saved. {advice}",
             lost,
         )
     withheld = [entry.outcome for entry in entries if isinstance(entry.outcome, WithheldPut)]

@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple
 from ._errors import NotSaved, TidemarkError
 from ._requests import Op, Put, copied
 from ._results import WithheldPut
-from ._stamps import Start
+from ._stamps import Stamp, Start
 
 
 @dataclass(eq=False)
@@ -28,7 +28,7 @@ class Place:
     is_whole: bool = False
     # Whether this call or a later one has had its turn.
     is_due: bool = False
-    stamp: int | None = None
+    stamp: Stamp | None = None
     # If the call is known to fail before it has had its turn.
     failure: TidemarkError | None = None
     # Whether the call has yet to end, if a later one has its turn first. Only async calls can start so.
@@ -50,6 +50,7 @@ class Entry:
     op: Op
     place: Place
     outcome: Literal["saved", "lost"] | WithheldPut | None = None
+    was_sent: bool = False
 
 
 class Queued(NamedTuple):
@@ -124,8 +125,10 @@ class Line:
                 continue
             replaced: list[Entry] = []
             if is_sound_put(entry.op) and entry.place.stamp:
-                key = entry.op.id, entry.place.stamp
-                if key in positions and (rival := queue[positions[key]]):
+                key = entry.op.id, entry.place.stamp.commit
+                rival = queue[positions[key]] if key in positions else None
+                # One that may have landed goes again first, or this would lose to it on a tie.
+                if rival and not (rival.entry.was_sent and rival.entry.op.revision == entry.op.revision):
                     replaced = rival.replaced
                     if rival.entry.op.revision > entry.op.revision:
                         replaced.append(entry)

@@ -41,6 +41,12 @@ class Start(NamedTuple):
     is_late: bool = False
 
 
+class Stamp(NamedTuple):
+    commit: int
+    # If so, a put may lose to the very draft that it was to correct.
+    may_be_low: bool = False
+
+
 class _Write(NamedTuple):
     commit: int
     sent: float
@@ -63,7 +69,7 @@ class Stamps:
                 self._writes.clear()
             self._writes.append(_Write(commit, sent, time.monotonic()))
 
-    def for_call(self, start: Start) -> int | None:
+    def for_call(self, start: Start) -> Stamp | None:
         """Its stamp, if a write that was sent since it began has been saved."""
         with self._lock:
             answered = takewhile(lambda it: it.answered > start.time, reversed(self._writes))
@@ -76,9 +82,9 @@ class Stamps:
             known = start.known if start.known <= first.commit else 0
             # The numbers may have jumped meanwhile.
             if known and first.commit - known >= LEAST_JUMP:
-                return known
-            return max(first.commit - math.ceil(delay / COMMIT_GAP_SECONDS), known, 1)
-        return first.commit
+                return Stamp(known, True)
+            return Stamp(max(first.commit - math.ceil(delay / COMMIT_GAP_SECONDS), known, 1), True)
+        return Stamp(first.commit)
 
     def pause_before_empty_write(self, began: float) -> float:
         """How long to wait before looking again. At 0, it is the caller's turn to make the empty write."""

@@ -64,7 +64,7 @@ impl Client {
                 return Ok(lead_ms);
             }
             has_asked = true;
-            self.persist(index, &WriteRequest::default(), None, self.start(index), patience).await?;
+            self.persist(index, &WriteRequest::default(), None, &mut self.start(index), patience).await?;
         }
     }
 }

@@ -1,6 +1,9 @@
 //! Writing until the batch is saved.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::LazyLock,
+    time::{Duration, SystemTime},
+};
 
 use serde::Serialize;
 use tidemark_api::{Landing, OpKind, Wait, WriteRequest, WriteResponse};
@@ -92,18 +95,31 @@ impl Client {
     ///
     /// A watermark without `clock_lead_ms` is taken to be by this machine's clock, and gets that clock's lead.
     /// Unless the batch has a session, no copy of it lands after this client has removed a writer.
+    ///
+    /// If its stamp comes late, the watermark follows the ops, and only if no put may have lost.
     pub async fn deliver(
         &self,
         index: Index,
         write: &WriteRequest,
         patience: Duration,
     ) -> Result<Delivered, Error> {
-        let start = self.start(index);
+        let mut start = self.start(index);
         let clock_lead_ms = match (write.complete_through, write.clock_lead_ms) {
             (Some(_), None) => Some(self.clock_lead_ms(index, wall_clock, patience).await?),
             _ => None,
         };
-        self.persist(index, write, clock_lead_ms, start, patience).await
+        let delivered = self.persist(index, write, clock_lead_ms, &mut start, patience).await?;
+        let WriteResponse { lost, unchecked, .. } = &delivered.response;
+        if start.is_late() && write.complete_through.is_some() && lost.is_empty() && unchecked.is_empty() {
+            let watermark = WriteRequest { ops: Vec::new(), ..write.clone() };
+            let marked =
+                self.persist(index, &watermark, clock_lead_ms, &mut self.start(index), patience).await;
+            let WriteResponse { commit, commit_time, session, .. } =
+                marked.map_err(|error| error.after_unanswered(1))?.response;
+            let response = WriteResponse { commit, commit_time, session, ..delivered.response };
+            return Ok(Delivered { response, ..delivered });
+        }
+        Ok(delivered)
     }
 
     pub(crate) async fn persist(
@@ -111,15 +127,28 @@ impl Client {
         index: Index,
         write: &WriteRequest,
         clock_lead_ms: Option<u64>,
-        mut start: Start,
+        start: &mut Start,
         patience: Duration,
     ) -> Result<Delivered, Error> {
         let mut pauses = Pauses::until(Instant::now() + patience);
         let mut deletes_ahead = None;
         let (mut throttled, mut failed) = (0, 0);
+        let unmarked = LazyLock::new(|| WriteRequest {
+            writer: None,
+            complete_through: None,
+            clock_lead_ms: None,
+            ..write.clone()
+        });
         let mut batch = WithTerms::new(write, clock_lead_ms);
         loop {
-            let error = match self.send_once(index, &mut batch, &mut start, &mut failed).await {
+            let attempt = async {
+                self.stamp_once(index, &mut batch, start).await?;
+                if start.is_late() && write.complete_through.is_some() {
+                    (batch.write, batch.clock_lead_ms) = (&unmarked, None);
+                }
+                self.send_once(index, &mut batch, &mut failed).await
+            };
+            let error = match attempt.await {
                 Ok(response) => {
                     self.commit_times().note(index, &response);
                     return Ok(Delivered { response, throttled, failed, deletes_ahead });
@@ -153,10 +182,8 @@ impl Client {
         &self,
         index: Index,
         batch: &mut WithTerms<'_>,
-        start: &mut Start,
         failed: &mut u32,
     ) -> Result<WriteResponse, Error> {
-        self.stamp_once(index, batch, start).await?;
         if batch.write.complete_through.is_some() && batch.write.landing() == Landing::default() {
             batch.landing = self.watermark_landing(index).await?;
         }

@@ -34,14 +34,19 @@ pub struct Start {
     time: Instant,
     /// A commit that the client knew by then. Any later correction has a higher stamp.
     known: Commit,
-    has_failed: bool,
+    is_late: bool,
 }
 
 impl Start {
+    /// Whether its batch's stamp is set back, so that a put may lose to the very draft that it was to correct.
+    pub(crate) fn is_late(self) -> bool {
+        self.is_late
+    }
+
     /// The stamp for the newest commit, which the writer has just heard of.
     pub fn stamp(self, newest: Commit) -> Commit {
         let delay = self.time.elapsed();
-        if !self.has_failed && delay <= LATE_ANSWER {
+        if !self.is_late && delay <= LATE_ANSWER {
             return newest;
         }
         // The numbers may have jumped meanwhile.
@@ -67,12 +72,13 @@ pub(crate) fn lacks_stamp(write: &WriteRequest) -> bool {
 
 impl Client {
     pub fn start(&self, index: Index) -> Start {
-        Start { time: Instant::now(), known: self.commit_times().known(index), has_failed: false }
+        Start { time: Instant::now(), known: self.commit_times().known(index), is_late: false }
     }
 
     /// A stamp for a batch that began at `start`.
     pub(crate) async fn stamp_from(&self, index: Index, start: &mut Start) -> Result<Commit, Error> {
-        let newest = self.take_stamp(index).await.inspect_err(|_| start.has_failed = true)?;
+        let newest = self.take_stamp(index).await.inspect_err(|_| start.is_late = true)?;
+        start.is_late |= start.time.elapsed() > LATE_ANSWER;
         Ok(start.stamp(newest))
     }
 

@@ -129,12 +129,14 @@ async fn nor_does_the_refusal_of_a_retry() {
 }
 
 #[tokio::test]
-async fn a_stamp_that_comes_after_a_failure_is_set_back() {
+async fn a_stamp_that_comes_after_a_failure_is_set_back_and_the_watermark_waits_for_the_outcome() {
     let (url, seen) = gateway(&[Some(ErrorCode::Unavailable)]).await;
-    let write = WriteRequest::from(vec![Op::put_text("a", Revision(1), "text", None)]);
+    let write = WriteRequest { ops: vec![Op::put_text("a", Revision(1), "text", None)], ..redaction() };
     Client::for_url(&url).unwrap().deliver(Index::Keyword, &write, Duration::from_secs(60)).await.unwrap();
     // The pause of at least 50 ms has room for three commits before the gateway's 7.
     assert!((1..=4).contains(&seen.lock()[2].2["stamp"].as_u64().unwrap()));
+    let marked = Vec::from_iter(seen.lock().iter().map(|it| it.2.get("complete_through").is_some()));
+    assert_eq!(marked, [false, false, false, true]);
 }
 
 #[tokio::test]
