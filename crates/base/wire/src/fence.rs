@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tidemark_core::Since;
 
 use crate::{Address, Call, map::Role};
 
@@ -15,6 +16,8 @@ pub struct Follower {
     pub role: Role,
     /// None until a log has let the node in.
     pub era: Option<u64>,
+    /// The node is a log node that knows of a shard which has followed that era. A recovery by mistake may have none.
+    pub has_had_shard: Since<8, bool>,
 }
 
 impl Follower {
@@ -98,4 +101,13 @@ impl Call for EnterEra {
     const METHOD: u16 = 224;
     /// What the node knew when it left its era.
     type Reply = Known;
+}
+
+/// From a recovery to the map's leader, from level 8 on: adds those of these shards that the map lacks, as down.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitShards(pub BTreeSet<Address>);
+
+impl Call for AwaitShards {
+    const METHOD: u16 = 213;
+    type Reply = ();
 }

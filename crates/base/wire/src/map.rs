@@ -250,6 +250,8 @@ pub struct Allegiance {
     pub voters: Vec<Address>,
     /// The last commits that this process has seen of that log.
     pub commits: Commits,
+    /// The last starts of a shard's folder, until it has joined. The map knows it by one of them, even at a new address.
+    pub earlier_starts: Since<8, Vec<u64>>,
 }
 
 /// To any log node: what the heartbeats that it gets have shown.

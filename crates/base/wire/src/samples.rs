@@ -29,7 +29,7 @@ fn released_messages_keep_their_bytes() {
     samples.add::<Slice>("slice");
     add_calls! { samples:
         Heartbeat, WatchMap, InitCluster, Administer, SetVoterCount, WhichStart, GetVitals, GetCallers, Adopt,
-        BeginSplit, CancelSplit, CompleteRing, GetUpgrade, RaiseLevel, WhichEra, LetIn, Inspect, EnterEra, VouchFor,
+        BeginSplit, CancelSplit, CompleteRing, GetUpgrade, RaiseLevel, WhichEra, LetIn, Inspect, EnterEra, VouchFor, AwaitShards,
 
         StoreBatch, FetchBatches, Submit, GetRecords, GetArchived, GetSequencer, GetHolds, GetCopies, IsReady,
         GetOrders, GetOrdersOf, LastEvents, GetMissingBatches, GetRecoveries,

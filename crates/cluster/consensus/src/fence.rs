@@ -11,17 +11,29 @@
 //! A voter's yes counts only once a shard has vouched for it, as `replica/vouching.rs` explains.
 //!
 //! The voters answer in their replies to `Confirm`, which a write waits for anyway. A shard is asked only if one is late.
+//!
+//! A shard's yes is wrong if its disk is from before the recovery, or if it was named as switched off and runs. So a no outweighs
+//! any yes: each voter keeps asking around, and one that finds [its log replaced](is_replaced) confirms no write and answers no
+//! barrier. Nor does one that has not asked lately, as after a start or a pause.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tidemark_rpc::Rpc;
-use tidemark_wire::{Address, Call, fence::Follower};
+use tidemark_core::Level;
+use tidemark_env::Env;
+use tidemark_rpc::{CallError, Detours, Router, Rpc};
+use tidemark_wire::{
+    Address, Call,
+    fence::{Follower, LetIn, VouchFor, WhichEra},
+    map::Role,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
+
+use crate::is_counted_era;
 
 /// How long the last voters have once a majority has answered, before a shard is asked.
 pub(crate) const GRACE: Duration = Duration::from_millis(2);
@@ -38,9 +50,33 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The shards on a node's map, or none while it does not know.
 pub type KnownShards = watch::Receiver<Option<BTreeSet<Address>>>;
 
+/// Whether a node's answer shows that a recovery has replaced the log of `era`.
+///
+/// A recovery that no shard has followed may be a mistake, beside voters that work. Its word counts only while the log
+/// does not `have_most_shards`. So does that of a log node with no vote in this log, which may lead a mistake of its own.
+pub fn is_replaced(era: u64, answer: Follower, is_voter: bool, have_most_shards: bool) -> bool {
+    let is_sure = answer.role == Role::Shard || is_voter && answer.has_had_shard.0;
+    answer.era.is_some_and(|later| later > era && (is_sure && !is_counted_era(later) || !have_most_shards))
+}
+
+/// What the node's last round of asking has found.
+#[derive(Clone, Copy)]
+struct Outlook {
+    /// The logs of all eras below this have been replaced.
+    replaced_below: u64,
+    good_until: Instant,
+}
+
 /// Asks the shards, on behalf of one log node.
 pub struct Fence {
+    env: Env,
     rpc: Rpc,
+    detours: Detours,
+    me: Address,
+    /// Those that may pass a call on to a shard.
+    log_nodes: Arc<Mutex<BTreeSet<Address>>>,
+    /// None on a node that does not ask around.
+    outlook: Mutex<Option<Outlook>>,
     shards: Mutex<KnownShards>,
     /// The shard that answered last is asked first.
     favourite: Mutex<Option<Address>>,
@@ -48,9 +84,46 @@ pub struct Fence {
 }
 
 impl Fence {
-    pub(crate) fn new(rpc: Rpc) -> Self {
-        let shards = Mutex::new(watch::channel(Some(BTreeSet::new())).1);
-        Self { rpc, shards, favourite: Mutex::default(), wary_until: Mutex::new(Instant::now()) }
+    pub(crate) fn new(env: Env, rpc: Rpc, me: Address, log_nodes: Arc<Mutex<BTreeSet<Address>>>) -> Self {
+        Self {
+            env,
+            detours: Detours::new(rpc.clone()),
+            rpc,
+            me,
+            log_nodes,
+            outlook: Mutex::default(),
+            shards: Mutex::new(watch::channel(Some(BTreeSet::new())).1),
+            favourite: Mutex::default(),
+            wary_until: Mutex::new(Instant::now()),
+        }
+    }
+
+    pub(crate) fn routes(&self, router: &Router) {
+        router.pass_on::<WhichEra>(&self.rpc).pass_on::<VouchFor>(&self.rpc).pass_on::<LetIn>(&self.rpc);
+    }
+
+    /// Goes round a cut link, through another log node. Those of level 7 can't pass these calls on.
+    pub async fn call<C: Call + Clone>(
+        &self,
+        node: &Address,
+        call: &C,
+        deadline: Instant,
+    ) -> Result<C::Reply, CallError> {
+        let helpers = || match self.env.level() >= Level::L8 {
+            true => self.log_nodes.lock().iter().filter(|it| **it != self.me).cloned().collect(),
+            false => Vec::new(),
+        };
+        self.detours.call(node, helpers, call, deadline).await.outcome
+    }
+
+    /// Says that the logs of all eras below this one have been replaced, and that later ones may go on until then.
+    pub fn set_outlook(&self, replaced_below: u64, good_until: Instant) {
+        *self.outlook.lock() = Some(Outlook { replaced_below, good_until });
+    }
+
+    /// Whether the node has lately asked around, and found no sign that the log of this era has been replaced.
+    pub(crate) fn is_clear(&self, era: u64) -> bool {
+        self.outlook.lock().is_none_or(|it| era >= it.replaced_below && Instant::now() < it.good_until)
     }
 
     pub fn set_shards(&self, shards: KnownShards) {
@@ -75,7 +148,7 @@ impl Fence {
     }
 
     /// Returns once any one shard has answered that it follows `era`, however long that takes.
-    pub async fn ask_shards(&self, era: u64, question: &impl Call<Reply = Follower>) {
+    pub async fn ask_shards(&self, era: u64, question: &(impl Call<Reply = Follower> + Clone)) {
         self.ask_among(|| self.shards().unwrap_or_default(), era, question).await;
     }
 
@@ -84,10 +157,10 @@ impl Fence {
         &self,
         shards: impl Fn() -> BTreeSet<Address>,
         era: u64,
-        question: &impl Call<Reply = Follower>,
+        question: &(impl Call<Reply = Follower> + Clone),
     ) {
         let ask = async |shard: Address| loop {
-            match self.rpc.call(&shard, question, Instant::now() + PATIENCE).await {
+            match self.call(&shard, question, Instant::now() + PATIENCE).await {
                 Ok(answer) if answer.is_shard_of(era) => return shard,
                 _ => sleep(RETRY_PAUSE).await,
             }
@@ -110,9 +183,9 @@ impl Fence {
     }
 
     /// Asks every shard once, whatever they answer.
-    pub(crate) async fn tell_shards(&self, news: &impl Call) {
+    pub(crate) async fn tell_shards(&self, news: &(impl Call + Clone)) {
         let (shards, deadline) = (self.shards().unwrap_or_default(), Instant::now() + PATIENCE);
-        join_all(shards.iter().map(|shard| self.rpc.call(shard, news, deadline))).await;
+        join_all(shards.iter().map(|shard| self.call(shard, news, deadline))).await;
     }
 
     /// One that has left the map may have been left out of a recovery.

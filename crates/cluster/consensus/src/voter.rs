@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::future::{join_all, try_join_all};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_core::Index;
 use tidemark_env::Env;
 use tidemark_rpc::{Router, Rpc};
@@ -21,7 +21,7 @@ use crate::{
     clock::{self, Clocks},
     messages::{Answer, Ask, Greet, Greeting, Hail, Remind},
     replica::{self, Host, Replica},
-    storage::{Storage, reserve},
+    storage::{Storage, reserve::Reserve},
 };
 
 const OWN_GREETING_PAUSE: Duration = Duration::from_secs(1);
@@ -44,9 +44,10 @@ impl Voter {
 
     pub fn with_retention(env: Env, rpc: Rpc, me: Address, retention: Retention) -> Self {
         let claims = Arc::new(Claims::new(&env, me.clone()));
+        let acquaintances = Arc::<Mutex<BTreeSet<Address>>>::default();
         let host = Host {
             env: env.clone(),
-            fence: Arc::new(Fence::new(rpc.clone())),
+            fence: Arc::new(Fence::new(env.clone(), rpc.clone(), me.clone(), acquaintances.clone())),
             rpc,
             me,
             claims,
@@ -54,14 +55,14 @@ impl Voter {
             contact: Arc::default(),
             round_trips: Arc::default(),
             retention,
-            acquaintances: Arc::default(),
+            acquaintances,
             possible_voters: Arc::default(),
             forgotten: Arc::default(),
             followed: Arc::default(),
             is_routed: watch::Sender::new(false),
         };
         let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
-        env.spawn(reserve::keep_filled(env.clone()));
+        env.spawn(Reserve::OF_LOG_NODE.keep_filled(env.clone()));
         env.spawn(voter.clone().greet_voters());
         env.spawn(voter.clone().greet_own_address());
         voter
@@ -83,6 +84,7 @@ impl Voter {
     /// Serves Raft, recovery and barriers.
     pub fn routes(&self, router: &Router) {
         replica::routes(self, router);
+        self.fence().routes(router);
         let voter = self.clone();
         router.route(move |Greet { from }, _| std::future::ready(Ok(voter.greeted(from))));
         let voter = self.clone();
@@ -100,8 +102,9 @@ impl Voter {
         });
         let voter = self.clone();
         router.route(move |Ask, _| {
-            let mut answer = Answer { era: voter.era(), clock: voter.0.host.env.now(), ..Answer::default() };
-            for index in Index::ALL {
+            let era = voter.era();
+            let mut answer = Answer { era, clock: voter.0.host.env.now(), ..Answer::default() };
+            for index in Index::ALL.into_iter().filter(|_| voter.fence().is_clear(era)) {
                 let Some(replica) = voter.replica(GroupId::Sequencer(index)) else { continue };
                 let Some((known, allowances)) = replica.knowledge() else { continue };
                 (answer.indexes[index], answer.allowances[index]) = (Some(known), allowances);

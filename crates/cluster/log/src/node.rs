@@ -10,7 +10,7 @@ use tidemark_map::{Keeper, MapClient};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Call, Refusal,
-    erasure::{Clean, GetErasures, GetRequiredErasure},
+    erasure::{Clean, GetErasures, GetRequiredErasure, Survey},
     log::{
         FetchBatches, GetArchived, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit,
     },
@@ -148,7 +148,7 @@ impl LogNode {
         let Ok(map) = self.map.map().await else { return };
         let mut readiness = Readiness::start(&self.env, self.barrier.clone(), self.map.clone());
         let parked_files_are_safe = parking::start(&self.env, me.clone(), rpc.clone(), &router, map.clone());
-        let client = LogClient::new(self.env.clone(), rpc, map.clone());
+        let client = LogClient::new(self.env.clone(), rpc.clone(), map.clone());
         client.barrier().follow(self.map.followed_era());
         self.env.spawn(close_for_waiting_shards(self.keeper.clone(), client.clone()));
         let caretakers = PerIndex::from_fn(|index| {
@@ -202,6 +202,7 @@ impl LogNode {
             std::future::ready(required.ok_or_else(|| Refusal::NotReady("the voter is recovering".into())))
         });
         let asked = cleaner.clone();
+        router.pass_on::<Survey>(&rpc);
         router.route(move |call: Clean, _| asked.clone().clean(call).map(Ok));
         let (group, interval) = (opened.keyword.group.clone(), self.erasure_interval.subscribe());
         self.env.spawn(erasure::Leader { group, client: client.clone(), map: map.clone(), interval }.run());

@@ -7,11 +7,12 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use tidemark_consensus::{AdminError::Healthy, Barrier, ForcedRecovery, new_era};
+use tidemark_core::Level;
 use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call,
-    fence::{EnterEra, Inspect, Inspection, Voters},
+    fence::{AwaitShards, EnterEra, Inspect, Inspection, Voters},
     map::{Adopt, ClusterMap, GetCallers, Role, WhichStart},
 };
 use tokio::time::{Instant, sleep};
@@ -82,6 +83,11 @@ async fn begin_era(
     let map = current_map(rpc, survivors, deadline).await?;
     nodes.inspect(map.with_role(Role::Shard).map(|shard| shard.address.clone()).collect(), true).await;
     nodes.enter(era, &mut entered).await?;
+    // A shard that joined in the lost commits may have their last seals. On the map, it keeps the cluster closed.
+    let unlisted = BTreeSet::from_iter(nodes.shards().filter(|shard| map.member(shard).is_none()).cloned());
+    if !unlisted.is_empty() && map.level.spoken.max(env.level()) >= Level::L8 {
+        ask_leader(rpc, survivors, &AwaitShards(unlisted), deadline).await?;
+    }
 
     // No receipt can be opened until the indexes restart.
     let mut keys = receipt_keys(env, rpc, survivors, Vec::new(), deadline).await?;
@@ -129,6 +135,12 @@ impl Nodes<'_> {
             answer.cluster.is_none_or(|cluster| Some(cluster) == self.cluster)
                 && (answer.follower.role == Role::Shard || self.survivors.contains(node))
         })
+    }
+
+    /// Those that have answered, and those that were silent.
+    fn shards(&self) -> impl Iterator<Item = &Address> {
+        let silent = self.found.iter().filter(|(_, answer)| answer.is_none()).map(|(node, _)| node);
+        self.answers().map(|(node, _)| node).chain(silent).filter(|node| !self.survivors.contains(node))
     }
 
     fn highest_era(&self) -> u64 {

@@ -92,6 +92,17 @@ impl Roster {
         }
     }
 
+    /// Lists a shard that joined in commits which are lost, unless the address is listed already.
+    pub fn await_shard(&mut self, address: &Address) {
+        self.nodes.entry(address.clone()).or_insert_with(|| {
+            let mut node =
+                Node::new(Identity { address: address.clone(), role: Role::Shard, zone: None, spare: false });
+            // Only a founder has no start, and may come with an empty disk.
+            (node.member.state, node.start) = (NodeState::Down, 1);
+            node
+        });
+    }
+
     /// The members that hold a serving partition, each with its number.
     pub fn serving_members(&self) -> impl Iterator<Item = (usize, &Member)> {
         let serving = self.partitionings().serving;

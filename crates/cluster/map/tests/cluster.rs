@@ -399,6 +399,13 @@ async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map
     tidemark_map::force_recovery(&env, &operator, &["log1:1".into()], &off.map(Into::into), deadline)
         .await
         .unwrap();
+    // The other shards have told the recovery of those that joined in the lost commits.
+    cluster
+        .until(20, |map| states(map) == "ready ready down down ready ready down down down down down")
+        .await;
+    for name in off {
+        cluster.administer(name, NodeAction::Forget).await.unwrap();
+    }
     cluster
         .until(20, |map| voters(map) == ["log1:1"] && states(map) == "ready ready down down ready ready")
         .await;

@@ -140,6 +140,9 @@ impl Replica {
             outcome = voters_agree => outcome?,
             () = shard_agrees => {}
         }
+        while !fence.is_clear(self.followed_era().or(lineage.map(|it| it.era)).unwrap_or_default()) {
+            timeout_at(deadline, sleep(CONFIRM_RETRY_PAUSE)).await.map_err(|_| ProposeError::Unknown)?;
+        }
         // The node may have given up its log meanwhile, and the entry with it.
         if self.lineage() == lineage { Ok(()) } else { Err(ProposeError::Unknown) }
     }

@@ -7,7 +7,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
-use tidemark_core::{Commit, Commits, Index, Partition};
+use tidemark_core::{Commit, Commits, Index, Level, Partition};
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Address, Refusal,
@@ -129,7 +129,9 @@ impl LogClient {
         let mut cause = "it has no ready replica".to_owned();
         while !replicas.is_empty() {
             let replica = replicas.swap_remove(self.env.random() as usize % replicas.len());
-            match self.rpc.call(&replica.address, &survey, deadline).await {
+            // Log nodes of level 7 can't pass it on.
+            let helpers = || if self.env.level() >= Level::L8 { placement::voters(&map) } else { Vec::new() };
+            match self.detours.call(&replica.address, helpers, &survey, deadline).await.outcome {
                 Ok(found) => return Ok(found),
                 Err(error) => cause = error.to_string(),
             }

@@ -7,7 +7,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use tidemark_consensus::Group;
-use tidemark_core::{Commits, Index, PerIndex};
+use tidemark_core::{Commit, Commits, Index, PerIndex};
 use tidemark_env::{Disk, Env, Lane, disk::is_full, state_file};
 use tidemark_wire::{
     erasure::{Clean, Cleanness, FINISH_TIME, Goal},
@@ -37,6 +37,8 @@ const CALL_TIME: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// An erasure finishes without a node that is paused or cut off. One that has not asked for this long may have missed one.
 const CHECK_LASTS: Duration = Duration::from_secs(10);
+/// A node that lacks an erasure's commit, and has got no other for this long, is cut from the leader. It counts as away.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 struct Progress {
@@ -62,6 +64,8 @@ pub struct Cleaner {
     checked: watch::Sender<Option<Instant>>,
     /// When the node last let an erasure go on without it.
     excused: watch::Sender<Option<Instant>>,
+    /// The keyword commit that the node had when it was last asked to clean, and since when it has been seen there.
+    standing: Arc<parking_lot::Mutex<Option<(Commit, Instant)>>>,
     /// When the last batches in the closed files expire.
     expiries: watch::Sender<Commits>,
 }
@@ -89,6 +93,7 @@ impl Cleaner {
             trim_point,
             health,
             progress: Arc::default(),
+            standing: Arc::default(),
             excused: watch::Sender::default(),
             checked: watch::Sender::default(),
             expiries: watch::Sender::default(),
@@ -135,11 +140,22 @@ impl Cleaner {
 
     /// Does what can be done by now. It runs to its end even if the caller stops waiting.
     pub async fn clean(self, Clean { goal, has_turn }: Clean) -> Cleanness {
-        if self.health.is_failing() {
-            self.excused.send_replace(Some(Instant::now()));
-            return Cleanness::Away;
+        if !self.health.is_failing() {
+            let cleanness = self.clone().reach(goal, !has_turn).await;
+            if cleanness == Cleanness::Clean || !self.stands_still_before(goal.cut.keyword) {
+                return cleanness;
+            }
         }
-        self.reach(goal, !has_turn).await
+        self.excused.send_replace(Some(Instant::now()));
+        Cleanness::Away
+    }
+
+    /// Whether Raft's files wait for this commit, and nothing has come of the log for long.
+    fn stands_still_before(&self, cut: Commit) -> bool {
+        let (commit, mut standing) = (self.keyword.read(|state| state.newest().commit), self.standing.lock());
+        standing.take_if(|(last, _)| *last != commit);
+        let (_, since) = standing.get_or_insert((commit, Instant::now()));
+        commit < cut && !self.keyword.has_nothing_before(cut) && since.elapsed() >= LONGEST_STANDSTILL
     }
 
     async fn reach(self, goal: Goal, spares_replicas: bool) -> Cleanness {

@@ -39,7 +39,7 @@ const SURVEYED_DELETES: u32 = 100_000;
 const CODEBOOK_PAUSE: Duration = Duration::from_secs(5);
 /// One in this many of a partition's replicas rewrites its files at a time, and at least one.
 const REPLICAS_A_TURN: usize = 3;
-/// A shard that is up, but cut from this leader for so long, counts as away. It hears of the erasure from other voters.
+/// A node that is up, but cut from this leader for so long, counts as away. It hears of the erasure from other voters.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// Longer than the log takes to let go of batches that the shards have saved.
 const HELD_UP_AFTER: Duration = Duration::from_secs(90);
@@ -94,9 +94,9 @@ struct Extension {
 }
 
 impl Roll {
-    /// Notes a node's reply, and says whether it is a shard that has long been out of reach.
+    /// Notes a node's reply, and says whether it has long been out of reach.
     fn is_cut_off(&mut self, node: &Member, reply: Option<&Cleanness>) -> bool {
-        if node.role != Role::Shard || !matches!(reply, Some(Cleanness::Silent(_))) {
+        if !matches!(reply, Some(Cleanness::Silent(_))) {
             self.silent_since.remove(&node.address);
             return false;
         }

@@ -11,6 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::{Barrier, FollowedEra, GroupId, KnownShards};
+use tidemark_core::{Level, Since};
 use tidemark_env::Env;
 use tidemark_rpc::Router;
 use tidemark_wire::{
@@ -74,13 +75,16 @@ pub(super) struct Era {
     /// Sent to whenever `followed` is set.
     pub changed: watch::Sender<()>,
     listed: watch::Sender<Option<BTreeSet<Address>>>,
+    /// See [`notes::ERA_WITH_SHARD`].
+    pub with_shard: watch::Sender<u64>,
     /// Locked throughout each change, so that a shard is either let in before a recovery asks, or not at all.
     saved: Mutex<Saved>,
 }
 
 impl Era {
     pub async fn load(env: &Env) -> Self {
-        let (era, shards, vouched) = tokio::join!(
+        let (with_shard, era, shards, vouched) = tokio::join!(
+            notes::load(env, notes::ERA_WITH_SHARD),
             notes::load(env, notes::ERA),
             notes::load::<Shards>(env, notes::SHARDS),
             notes::load(env, notes::VOUCHED)
@@ -88,6 +92,7 @@ impl Era {
         Self {
             followed: FollowedEra::new(era),
             changed: watch::Sender::new(()),
+            with_shard: watch::Sender::new(with_shard.unwrap_or_default()),
             listed: watch::Sender::new(shards.as_ref().map(|shards| shards.listed.clone())),
             saved: Mutex::new(Saved { era, shards, vouched: vouched.unwrap_or_default() }),
         }
@@ -107,13 +112,19 @@ impl Era {
 
 impl Shared {
     fn follower(&self) -> Follower {
-        Follower { role: self.me.role, era: self.era.followed.get() }
+        let era = self.era.followed.get();
+        Follower { role: self.me.role, era, has_had_shard: Since(era == Some(*self.era.with_shard.borrow())) }
     }
 
     /// Follows the leader that has answered a heartbeat, unless a recovery has moved the node since it `was` sent. A full
     /// disk does not stop that, and the era is saved after a later heartbeat.
     pub(super) async fn follow_leader(&self, was: Option<u64>, era: u64) -> bool {
-        let mut saved = self.era.saved.lock().await;
+        let mut saved = match self.era.saved.try_lock() {
+            Ok(saved) => saved,
+            // Another save may hang with the disk, and heartbeats must go on so that the shard is replaced.
+            Err(_) if was == Some(era) => return self.era.followed.get() == was,
+            Err(_) => self.era.saved.lock().await,
+        };
         if self.era.followed.get() != was {
             return false;
         }
@@ -243,6 +254,16 @@ where
         shared.env.spawn(async move { drop(reply.send(served.await)) });
         async { replied.await.unwrap_or_else(|_| Err(Refusal::NotReady("the node is stopping".into()))) }
     });
+}
+
+pub(super) async fn keep_era_with_shard(client: MapClient) {
+    let (env, mut noted) = (&client.0.env, client.0.era.with_shard.subscribe());
+    while noted.changed().await.is_ok() {
+        let era = *noted.borrow_and_update();
+        while env.level() < Level::L8 || !notes::save(env, notes::ERA_WITH_SHARD, era).await {
+            sleep(BARRIER_PATIENCE).await;
+        }
+    }
 }
 
 /// Keeps the list of shards as the map has it.

@@ -25,6 +25,8 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
     let _ = shared.is_open.subscribe().wait_for(|is_open| *is_open).await;
     let (mut quiet_since, mut last_era) = (Instant::now(), shared.era.followed.get());
     let (mut map_version, mut was_draining) = (0, shared.was_draining);
+    // The other log nodes only point to the leader, so it is its refusal that says what the node waits for.
+    let mut last_refusal = None;
     loop {
         let era = shared.era.followed.get();
         if std::mem::replace(&mut last_era, era) != era && shared.leader.lock().is_none() {
@@ -36,6 +38,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             map_version = map.version;
             was_draining = map.member(&shared.me.address).map_or(was_draining, |me| me.draining);
         }
+        let earlier_starts = if shared.has_joined() { Vec::new() } else { shared.earlier_starts.clone() };
         let heartbeat = Heartbeat {
             rehearsed: Since(shared.start),
             build: shared.env.program().into(),
@@ -43,7 +46,12 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
             start: shared.start,
             map_version,
             was_draining,
-            allegiance: Allegiance { era, voters: shared.saved_voters(), commits: shared.witness.commits() },
+            allegiance: Allegiance {
+                era,
+                voters: shared.saved_voters(),
+                commits: shared.witness.commits(),
+                earlier_starts: Since(earlier_starts),
+            },
             report,
             vitals,
         };
@@ -53,7 +61,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                     continue;
                 }
                 (*shared.answered.lock(), quiet_since) = (Instant::now(), Instant::now());
-                *shared.turned_away.lock() = None;
+                (*shared.turned_away.lock(), last_refusal) = (None, None);
                 *shared.leader.lock() = finder.leader();
                 shared.leader_version.send_replace(Some(reply.version));
                 shared.trim_point.send_replace(reply.trim_point);
@@ -73,7 +81,14 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                 {
                     *shared.turned_away.lock() = Some((format!("{asked}: {reason}"), Instant::now()));
                 }
-                if quiet_since.elapsed() >= COMPLAINT_INTERVAL {
+                let is_refusal =
+                    matches!(cause, CallError::Refused(Refusal::NotReady(_) | Refusal::Invalid(_)));
+                if is_refusal || last_refusal.is_none() {
+                    last_refusal = Some((asked, cause));
+                }
+                if let Some((asked, cause)) =
+                    last_refusal.take_if(|_| quiet_since.elapsed() >= COMPLAINT_INTERVAL)
+                {
                     quiet_since = Instant::now();
                     tracing::warn!(%asked, %cause, remedy = shared.remedy(), "waiting for the log nodes");
                 }

@@ -106,6 +106,8 @@ struct Shared {
     turned_away: Mutex<Option<(String, Instant)>>,
     /// The node was draining when it last ran.
     was_draining: bool,
+    /// See [`notes::STARTS`].
+    earlier_starts: Vec<u64>,
 }
 
 impl MapClient {
@@ -131,7 +133,10 @@ impl MapClient {
             era.assume(seen_rosters.era());
         }
         let was_draining = me.role == Role::Log && notes::load(&env, notes::DRAINING).await == Some(true);
+        let earlier_starts =
+            if me.role == Role::Shard { notes::load(&env, notes::STARTS).await } else { None };
         let shared = Arc::new(Shared {
+            earlier_starts: earlier_starts.unwrap_or_default(),
             start: env.random(),
             acquaintances: Mutex::default(),
             membership: Mutex::new(membership),
@@ -159,6 +164,10 @@ impl MapClient {
         let client = Self(shared.clone());
         if shared.me.role == Role::Log {
             env.spawn(notes::keep_draining(client.clone()));
+            env.spawn(era::keep_era_with_shard(client.clone()));
+        }
+        if shared.me.role == Role::Shard {
+            env.spawn(notes::keep_for_shard(client.clone()));
         }
         if shared.me.role != Role::Gateway {
             env.spawn(era::keep_shards(client.clone()));
@@ -325,6 +334,11 @@ impl MapClient {
         self.0.is_open.send_replace(true);
     }
 
+    /// For a log node that has seen a shard follow this era.
+    pub(crate) fn note_shard_in(&self, era: u64) {
+        self.0.era.with_shard.send_if_modified(|noted| std::mem::replace(noted, era) != era);
+    }
+
     pub(crate) fn listed_shards(&self) -> KnownShards {
         self.0.era.listed_shards()
     }
@@ -348,6 +362,11 @@ impl MapClient {
     /// The cluster's voters as last known, or the seeds before that.
     pub fn log_nodes(&self) -> Vec<Address> {
         self.0.log_nodes()
+    }
+
+    /// As [`Self::log_nodes`], with no seeds.
+    pub(crate) fn saved_voters(&self) -> Vec<Address> {
+        self.0.saved_voters()
     }
 
     /// Names more log nodes to ask if the voters don't answer. An old disk's voters and seeds may be just this node.

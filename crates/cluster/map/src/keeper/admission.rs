@@ -17,13 +17,16 @@ use futures::future::join_all;
 use tidemark_consensus::is_counted_era;
 use tidemark_wire::{
     Address, Refusal,
-    fence::{LetIn, WhichEra},
+    fence::LetIn,
     map::{Heartbeat, Role},
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Keeper;
-use crate::{CALLS_WITHIN, HEARTBEAT_INTERVAL, VOTERS_PATIENCE, roster::History};
+use crate::{
+    CALLS_WITHIN, HEARTBEAT_INTERVAL, VOTERS_PATIENCE,
+    roster::{History, Roster},
+};
 
 /// Enough for a save on slow disks.
 const FENCE_PATIENCE: Duration = Duration::from_secs(5);
@@ -35,6 +38,7 @@ struct Caller {
     role: Role,
     start: u64,
     era: Option<u64>,
+    earlier_starts: Vec<u64>,
     first_call: Instant,
     last_call: Instant,
     /// Unless this node did not lead.
@@ -73,8 +77,8 @@ pub(super) struct Admission {
     adopted: BTreeMap<Address, (Instant, Option<u64>)>,
     /// The start of each node for which the log has passed the fence, or an operator has waived that, and in which era.
     fenced: BTreeMap<Address, (u64, u64)>,
-    /// A node that follows a later era, while no shard follows this one.
-    replaced_by: Option<Address>,
+    /// A node that [shows](super::lookout) the log of this era to have been replaced by one that goes on.
+    pub replaced_by: Option<(Address, u64)>,
 }
 
 /// What the leader knows of its own log.
@@ -93,6 +97,7 @@ impl Admission {
             role: identity.role,
             start: *start,
             era: allegiance.era,
+            earlier_starts: allegiance.earlier_starts.0.clone(),
             first_call: earlier.map_or(Instant::now(), |earlier| earlier.first_call),
             last_call: Instant::now(),
             waits_for: earlier.and_then(|earlier| earlier.waits_for),
@@ -103,7 +108,7 @@ impl Admission {
     pub fn check(&mut self, heartbeat: &Heartbeat, log: Log<'_>) -> Result<(), Refusal> {
         let Heartbeat { identity, start, allegiance, .. } = heartbeat;
         let node = &identity.address;
-        if let Some(witness) = &self.replaced_by {
+        if let Some((witness, _)) = self.replaced_by.as_ref().filter(|(_, era)| *era == log.era) {
             return Err(Refusal::Invalid(format!(
                 "a forced recovery has replaced this log, as {witness} shows. Run `tidemark admin adopt` on the forced \
                  log, or if that is lost or unwanted, force a recovery on this one"
@@ -153,6 +158,18 @@ impl Admission {
         waiting.map(|(node, caller)| (node.clone(), caller.role, caller.start)).collect()
     }
 
+    /// The shards that the roster lists, and the new addresses of those that have moved with their folders.
+    fn listed_shards(&self, roster: &Roster) -> BTreeSet<Address> {
+        let listed = || roster.nodes.values().filter(|node| node.member.role == Role::Shard);
+        let starts = BTreeSet::from_iter(listed().map(|node| node.start));
+        let moved = self.callers.iter().filter(|(_, caller)| {
+            caller.waits_for == Some(Wait::Fence)
+                && caller.is_calling()
+                && caller.earlier_starts.iter().any(|start| starts.contains(start))
+        });
+        listed().map(|node| &node.member.address).chain(moved.map(|(node, _)| node)).cloned().collect()
+    }
+
     /// Whether a shard of another era has been turned away for longer than a running command would leave it.
     pub fn keeps_shard_waiting(&self, era: u64) -> bool {
         self.callers.values().any(|caller| {
@@ -166,7 +183,7 @@ impl Admission {
 
     /// Adopts the nodes that await it, and returns them.
     pub fn adopt(&mut self, era: u64) -> Result<BTreeSet<Address>, Refusal> {
-        if self.replaced_by.is_some() {
+        if self.replaced_by.as_ref().is_some_and(|(_, replaced)| *replaced == era) {
             return Err(Refusal::NotReady("a forced recovery has replaced this node's log".into()));
         }
         let mut adopted = BTreeSet::new();
@@ -243,7 +260,11 @@ impl Keeper {
         let (voters, deadline) =
             (self.group.status().borrow().voters.clone(), Instant::now() + FENCE_PATIENCE);
         let agrees = async |voter: &Address| {
-            let answer = self.client.rpc().call(voter, question, deadline).await;
+            let answer = self
+                .voter
+                .fence()
+                .call(voter, question, deadline.min(Instant::now() + FENCE_PATIENCE / 2))
+                .await;
             answer.is_ok_and(|answer| answer.era == Some(question.era))
         };
         let voters_agree = async {
@@ -255,13 +276,8 @@ impl Keeper {
             have_moved || self.group.pass_fence(deadline).await.is_ok()
         };
         // From the roster, since this node may be an emptied voter itself, which has no map until it is let in.
-        let shards = || {
-            let listed = self.read(|history| {
-                let shards = history.roster.members().filter(|it| it.role == Role::Shard);
-                shards.map(|it| it.address.clone()).collect()
-            });
-            listed.unwrap_or_default()
-        };
+        let shards =
+            || self.read(|history| self.admission.lock().listed_shards(&history.roster)).unwrap_or_default();
         let either = async {
             tokio::select! {
                 biased;
@@ -270,30 +286,5 @@ impl Keeper {
             }
         };
         timeout_at(deadline, either).await.unwrap_or(false)
-    }
-
-    /// While no shard reports, asks whether a recovery has replaced this log. Nothing safe rests on it, but the log's nodes
-    /// look for the forced one only once they are turned away.
-    pub(super) async fn watch_for_recovery(&self) -> Infallible {
-        self.admission.lock().replaced_by = None;
-        loop {
-            sleep(HEARTBEAT_INTERVAL).await;
-            let hears_shard =
-                self.with_term(|term| term.seen.recent().any(|it| it.identity.role == Role::Shard));
-            let nodes = self.read(|history| {
-                let members = history.roster.members().filter(|it| it.role == Role::Shard || it.voter);
-                Vec::from_iter(members.filter(|_| !hears_shard).map(|it| it.address.clone()))
-            });
-            let (era, deadline) = (self.group.era(), Instant::now() + HEARTBEAT_INTERVAL);
-            let ask = async |node: Address| {
-                Some((self.client.rpc().call(&node, &WhichEra, deadline).await.ok()?, node))
-            };
-            let answers = Vec::from_iter(
-                join_all(nodes.unwrap_or_default().into_iter().map(ask)).await.into_iter().flatten(),
-            );
-            let has_shard = answers.iter().any(|(answer, _)| answer.is_shard_of(era));
-            let later = answers.into_iter().find(|(answer, _)| answer.era > Some(era)).filter(|_| !has_shard);
-            self.admission.lock().replaced_by = later.map(|(_, node)| node);
-        }
     }
 }

@@ -48,7 +48,6 @@ impl Keeper {
                 _ = self.decide_in_rounds() => {}
                 _ = self.change_voters() => {}
                 _ = self.let_in_newcomers() => {}
-                _ = self.watch_for_recovery() => {}
             }
             *self.term.lock() = None;
         }

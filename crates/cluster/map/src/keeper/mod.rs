@@ -5,6 +5,7 @@ mod admission;
 mod callbacks;
 mod leader;
 mod levels;
+mod lookout;
 mod veterans;
 
 use std::{
@@ -20,6 +21,7 @@ use tidemark_env::Env;
 use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
     Address, Refusal,
+    fence::AwaitShards,
     map::{
         Administer, Adopt, Callers, GetCallers, GetVitals, Heartbeat, HeartbeatReply, InitCluster,
         InitOutcome, MapUpdate, Role, SetVoterCount, Vitals, WatchMap, WhichStart,
@@ -63,6 +65,7 @@ impl Keeper {
     ) -> Result<Arc<Self>, OpenError> {
         voter.follow(client.followed_era());
         voter.fence().set_shards(client.listed_shards());
+        voter.fence().set_outlook(0, Instant::now());
         acquaintances::start(env, voter.clone(), client.clone()).await;
         let group = voter.host(GroupId::Map, MapState::default()).await?;
         client.note_opened(voter.cluster().map(|_| group.era()));
@@ -86,6 +89,7 @@ impl Keeper {
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
         keeper.route(router, Self::administer);
+        keeper.route(router, Self::await_shards);
         keeper.route(router, Self::set_voter_count);
         keeper.route(router, Self::begin_split);
         keeper.route(router, Self::cancel_split);
@@ -96,8 +100,9 @@ impl Keeper {
         router.pass_on::<Heartbeat>(rpc).pass_on::<WhichStart>(rpc).pass_on::<CompleteRing>(rpc);
         router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc).pass_on::<Adopt>(rpc);
         router.pass_on::<BeginSplit>(rpc).pass_on::<CancelSplit>(rpc);
-        router.pass_on::<GetUpgrade>(rpc).pass_on::<RaiseLevel>(rpc);
+        router.pass_on::<GetUpgrade>(rpc).pass_on::<RaiseLevel>(rpc).pass_on::<AwaitShards>(rpc);
         env.spawn(keeper.clone().count_absences());
+        env.spawn(keeper.clone().look_out());
         env.spawn(keeper.clone().lead());
         Ok(keeper)
     }
@@ -287,6 +292,14 @@ impl Keeper {
     async fn administer(self: Arc<Self>, request: Administer, context: Context) -> Result<(), Refusal> {
         self.obey(context, |roster, seen| plan::administer(roster, seen, &request.address, request.action))
             .await
+    }
+
+    async fn await_shards(self: Arc<Self>, request: AwaitShards, context: Context) -> Result<(), Refusal> {
+        self.obey(context, |roster, _| {
+            request.0.iter().for_each(|shard| roster.await_shard(shard));
+            Ok(())
+        })
+        .await
     }
 
     fn check_heard_all(&self) -> Result<(), Refusal> {

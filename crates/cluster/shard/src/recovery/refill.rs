@@ -9,6 +9,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream};
+use parking_lot::Mutex;
 use tidemark_core::{Commit, Commits, Index, Partition, SlotRange};
 use tidemark_env::Disk;
 use tidemark_rpc::CallError;
@@ -32,6 +33,8 @@ const FAST_CHUNKS_IN_FLIGHT: usize = 12;
 const CALL_PATIENCE: Duration = Duration::from_secs(15);
 /// A merge of the largest file takes under a minute, but this one gives way to searches.
 const CUT_PATIENCE: Duration = Duration::from_secs(900);
+/// The longest that a loan is kept for one write to this shard's own disk. The last of a file syncs all of it.
+const WRITE_PATIENCE: Duration = Duration::from_secs(120);
 const SHORT_PASS: Duration = Duration::from_secs(8);
 /// After this many the copy is opened as it is. If the log has moved on by then, it starts again.
 const MAX_PASSES: usize = 12;
@@ -94,7 +97,13 @@ async fn keep_trying(
         let outcome = if !peers.is_empty() {
             let peer = peers.swap_remove(shard.env.random() as usize % peers.len());
             let is_parent = shard.map().member(&peer).is_some_and(|it| it.partition != Some(partition));
-            let copy = PeerCopy { shard, peer, is_parent, loan: shard.env.random_id() };
+            let copy = PeerCopy {
+                shard,
+                peer,
+                is_parent,
+                loan: shard.env.random_id(),
+                writing_since: Mutex::default(),
+            };
             let outcome = copy.run(slots).await;
             if matches!(outcome, Err(CopyError::Call(CallError::Refused(Refusal::Overloaded)))) {
                 *shard.replica.write() = Err("the shard is waiting for its turn to copy from a peer".into());
@@ -171,6 +180,7 @@ struct PeerCopy<'a> {
     peer: Address,
     is_parent: bool,
     loan: u128,
+    writing_since: Mutex<Option<Instant>>,
 }
 
 impl PeerCopy<'_> {
@@ -219,11 +229,16 @@ impl PeerCopy<'_> {
     }
 
     /// On a thin link, the chunks that have been asked for can take longer than the peer keeps an unused loan.
+    /// A loan holds up the peer's merges and erasures, so it is left to end while this shard's own disk is stuck.
     async fn keep_loan(&self, file: &LentFile) -> Infallible {
         let nothing = ReadLentFile { loan: self.loan, name: file.name.clone(), offset: 0, length: 0 };
         loop {
             sleep(IDLE_LIMIT / 4).await;
-            let _ = self.shard.rpc.call(&self.peer, &nothing, Instant::now() + IDLE_LIMIT / 4).await;
+            let is_stuck =
+                |since: Instant| self.shard.health.is_failing() || since.elapsed() >= WRITE_PATIENCE;
+            if !self.writing_since.lock().is_some_and(is_stuck) {
+                let _ = self.shard.rpc.call(&self.peer, &nothing, Instant::now() + IDLE_LIMIT / 4).await;
+            }
         }
     }
 
@@ -251,7 +266,9 @@ impl PeerCopy<'_> {
         let mut chunks = stream::iter(offsets).map(read).buffered(in_flight);
         while let Some((offset, chunk)) = chunks.next().await {
             let (name, chunk, last) = (file.name.clone(), chunk?, offset + u64::from(CHUNK_BYTES) >= bytes);
+            *self.writing_since.lock() = Some(Instant::now());
             self.shard.on_disk(move |disk| Store::install(disk, &name, offset, &chunk, last)).await?;
+            *self.writing_since.lock() = None;
         }
         Ok(())
     }

@@ -272,6 +272,7 @@ impl<F: IndexFormat> IndexStore<F> {
         saved.is_outdated = true;
         let path = files::manifest_path(F::INDEX);
         state_file::save(&*self.disk, &path, files::VERSION, &manifest).map_err(StoreError::io(&path))?;
+        *self.lendable.lock() = Arc::new(manifest.clone());
         (saved.manifest, saved.is_outdated) = (manifest, false);
         self.documents.tombstones.publish(F::INDEX, commit, saved.manifest.retention.floor, segments);
         self.documents.oldest_saved.lock()[F::INDEX] = saved.manifest.retention.oldest();

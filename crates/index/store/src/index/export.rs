@@ -18,23 +18,21 @@ use crate::{
 };
 
 impl<F: IndexFormat> IndexStore<F> {
-    /// The last checkpoint's files for a store of these slots, ending with the manifest.
+    /// The last checkpoint's files for a store of these slots, ending with the manifest. A peer gets them even while a
+    /// later checkpoint hangs with the disk.
     pub fn export(&self, slots: SlotRange) -> Result<Vec<Exported>, StoreError> {
-        let mut saved = self.saved.lock();
         let is_for_child = slots != self.config.shape.slots;
-        let mut snapshot = self.snapshot.load_full();
-        // Only an open segment can be cut, and a merge may have replaced some that the manifest still names.
-        while is_for_child
-            && !saved
-                .manifest
-                .segments
-                .iter()
-                .all(|&file| snapshot.segments.iter().any(|it| it.file == Some(file)))
-        {
-            self.save(&mut saved)?;
-            snapshot = self.snapshot.load_full();
-        }
-        let mut manifest = saved.manifest.clone();
+        let (lendable, snapshot) = loop {
+            let (lendable, snapshot) = (self.lendable.lock(), self.snapshot.load_full());
+            // Only an open segment can be cut, and a merge may have replaced some that the manifest still names.
+            let is_open = |&file| snapshot.segments.iter().any(|it| it.file == Some(file));
+            if !is_for_child || lendable.segments.iter().all(is_open) {
+                break (lendable, snapshot);
+            }
+            drop(lendable);
+            self.save(&mut self.saved.lock())?;
+        };
+        let mut manifest = Manifest::clone(&lendable);
         manifest.shape.slots = slots;
         let manifest = Arc::new(manifest);
         let export = |path: String| {

@@ -81,6 +81,7 @@ impl<F: IndexFormat> IndexStore<F> {
             doubled_bytes: AtomicU64::new(0),
             lent: Default::default(),
             demand: Default::default(),
+            lendable: Mutex::new(Arc::new(manifest.clone())),
             saved: Mutex::new(Saved::new(manifest, paths)),
             disk,
             guard,

@@ -132,8 +132,8 @@ fn searches_racing_all_upkeep_are_right_or_refused() {
 
 type Hook = Box<dyn FnOnce() + Send>;
 
-/// Runs a hook once, when a merge has written its file and has not yet published it.
-struct InterruptingDisk(MemoryDisk, Mutex<Option<Hook>>);
+/// Runs a hook once, when a merge has written its file and has not yet published it. The second runs while a manifest is saved.
+struct InterruptingDisk(MemoryDisk, Mutex<Option<Hook>>, Mutex<Option<Hook>>);
 
 impl Disk for InterruptingDisk {
     fn map(&self, path: &str) -> io::Result<Bytes> {
@@ -167,6 +167,8 @@ impl Disk for InterruptingDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let hook = self.2.lock().take();
+        hook.into_iter().for_each(|hook| hook());
         self.0.rename(from, to)
     }
 
@@ -188,9 +190,33 @@ impl Disk for InterruptingDisk {
 }
 
 #[test]
+fn the_last_checkpoint_is_lent_while_the_next_hangs() {
+    let disk = Arc::new(InterruptingDisk(MemoryDisk::new(1), Mutex::new(None), Mutex::new(None)));
+    let store = Arc::new(Store::open(disk.clone(), eager_config()).unwrap());
+    let mut history = History::new();
+    let mut checkpoint = |document| {
+        history.commit_to_all([put(document, 1)]);
+        history.feed(&store);
+        store.checkpoint(Index::Keyword).unwrap();
+    };
+    checkpoint(0);
+    let (saved, lender) = (store.export().unwrap(), store.clone());
+    *disk.2.lock() = Some(Box::new(move || {
+        let (sender, lent) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(lender.export().unwrap()));
+        assert!(
+            lent.recv_timeout(std::time::Duration::from_secs(30)).expect("lending waits for the disk")
+                == saved
+        );
+    }));
+    checkpoint(1);
+    assert!(disk.2.lock().is_none());
+}
+
+#[test]
 fn a_delete_made_while_a_compaction_runs_is_not_lost() {
     for index in Index::ALL {
-        let disk = Arc::new(InterruptingDisk(MemoryDisk::new(1), Mutex::new(None)));
+        let disk = Arc::new(InterruptingDisk(MemoryDisk::new(1), Mutex::new(None), Mutex::new(None)));
         let store = Arc::new(Store::open(disk.clone(), eager_config()).unwrap());
         let mut history = History::new();
         for document in 0..12 {
@@ -223,7 +249,7 @@ fn a_delete_made_while_a_compaction_runs_is_not_lost() {
 
 #[test]
 fn files_saved_during_a_large_merge_are_merged_beside_it() {
-    let disk = Arc::new(InterruptingDisk(MemoryDisk::new(1), Mutex::new(None)));
+    let disk = Arc::new(InterruptingDisk(MemoryDisk::new(1), Mutex::new(None), Mutex::new(None)));
     let config = StoreConfig { large_merge_bytes: 30_000, ..eager_config() };
     let (store, history) =
         (Arc::new(Store::open(disk.clone(), config).unwrap()), Arc::new(Mutex::new(History::new())));

@@ -24,6 +24,7 @@ mod kept_copies;
 mod lag;
 mod lagging_receipts;
 mod last_copies;
+mod lasting_faults;
 mod lost_batches;
 mod lost_recoveries;
 mod mass_seals;

@@ -1,5 +1,6 @@
 //! Two voters and a gateway are frozen, a recovery is forced without them, and then they wake.
 
+use tidemark_api::OpenRequest;
 use tidemark_backup::{Archive, Backup, Follower};
 
 use super::*;
@@ -243,7 +244,7 @@ async fn a_recovery_can_be_forced_on_woken_voters_once_the_forced_log_is_lost() 
 /// The third voter is down while a shard joins, so only the other shards know of that one.
 #[tokio::test(start_paused = true)]
 async fn a_recovery_needs_every_shard_even_one_that_the_survivor_never_heard_of() {
-    let (cluster, _) = loaded(shape(3, 0)).await;
+    let (cluster, client) = loaded(shape(3, 0)).await;
     let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
     cluster.kill(&logs[0]);
     sleep(seconds(5)).await;
@@ -260,7 +261,16 @@ async fn a_recovery_needs_every_shard_even_one_that_the_survivor_never_heard_of(
     let refusal = force_without(&cluster, &logs[0], &[]).await.unwrap_err().to_string();
     assert!(refusal.ends_with(&format!("--without {late}")), "{refusal}");
     assert!(!leads(&cluster, &logs[0]).await);
-    force_without(&cluster, &logs[0], &[late]).await.unwrap();
+    force_without(&cluster, &logs[0], std::slice::from_ref(&late)).await.unwrap();
+
+    // It may have the last record of a seal, so the cluster stays closed for it.
+    let open = async || {
+        let status = client.call(|gateway| async move { gateway.status().await }).await.map_err(drop)?;
+        let since = status.closed.and_then(|closed| closed.since).ok_or(())?;
+        let opened = client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await;
+        opened.expect_err("it opened without the shard").to_string().contains(&*late).then_some(()).ok_or(())
+    };
+    within(seconds(60), open).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -324,10 +334,55 @@ async fn a_dead_voter_costs_a_write_one_call_and_no_round_trip() {
     assert!(time < usual_time + 2 * cluster.shape.network_delay);
 }
 
-/// A limit: a shard that was named as switched off runs beside the woken voters, and they make a second cluster.
+/// With one replica, only the forced voter is left to know of the recovery.
+#[tokio::test(start_paused = true)]
+async fn woken_voters_confirm_and_show_nothing_beside_a_shards_old_disk() {
+    for (replicas, forced_voter_runs) in [(3, true), (3, false), (1, true)] {
+        let (cluster, client) = loaded(Shape { gateways: 2, replicas, ..shape(3, 0) }).await;
+        let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        sleep(seconds(10)).await;
+        let old_disk = cluster.bed.disk(&shards[0]).snapshot();
+        logs[1..].iter().chain([&client.address]).for_each(|node| cluster.bed.speed(node).pause());
+        sleep(seconds(10)).await;
+        force_recovery(&cluster, &logs[0]).await.unwrap();
+        let forced = delete(&cluster.clients()[1], 1).await.unwrap();
+        sleep(seconds(3)).await;
+        return_with(&cluster, &shards[0], &old_disk);
+        cluster.kill(&logs[0]);
+        forced_voter_runs.then(|| cluster.boot(&logs[0]));
+        sleep(seconds(3)).await;
+        let story = Story { cluster, client, logs, shards, forced, old_disk };
+        story.wake();
+        let shows_nothing = async {
+            for _ in 0..20 {
+                assert!(
+                    story.client.search(filings::query(0)).await.is_err(),
+                    "the replaced log served a search"
+                );
+            }
+        };
+        tokio::join!(story.assert_confirms_nothing(), shows_nothing);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn woken_voters_confirm_nothing_beside_a_shard_that_was_said_to_be_off() {
+    let story = beside_a_shard_that_was_said_to_be_off().await;
+    story.wake();
+    story.assert_confirms_nothing().await;
+}
+
+/// A limit: such a shard runs beside the woken voters, and they can reach no node that knows better.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replaced log confirmed a delete")]
-async fn woken_voters_confirm_nothing_beside_a_shard_that_was_said_to_be_off() {
+async fn woken_voters_confirm_nothing_beside_such_a_shard_while_all_that_know_are_down() {
+    let story = beside_a_shard_that_was_said_to_be_off().await;
+    story.shards[1..].iter().chain(&story.logs[..1]).for_each(|node| story.cluster.kill(node));
+    story.wake();
+    story.assert_confirms_nothing().await;
+}
+
+async fn beside_a_shard_that_was_said_to_be_off() -> Story {
     let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
     let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
     logs[1..].iter().chain([&client.address, &shards[0]]).for_each(|node| cluster.bed.speed(node).pause());
@@ -335,7 +390,5 @@ async fn woken_voters_confirm_nothing_beside_a_shard_that_was_said_to_be_off() {
     force_without(&cluster, &logs[0], &shards[..1]).await.unwrap();
     let forced = delete(&cluster.clients()[1], 1).await.unwrap();
     cluster.bed.speed(&shards[0]).resume();
-    let story = Story { cluster, client, logs, shards, forced, old_disk: DiskImage::default() };
-    story.wake();
-    story.assert_confirms_nothing().await;
+    Story { cluster, client, logs, shards, forced, old_disk: DiskImage::default() }
 }
