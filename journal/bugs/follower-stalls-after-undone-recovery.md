@@ -4,10 +4,12 @@
 
 **How it showed.** It ran on in silence, and a new seal was not in the backup 45 s later.
 
-**Cause.** It took only maps of a higher version. It had the forced log's, in which the shards were down, and the true log's version was lower.
+**Cause.** It had seen the forced log. So it took no map of the true log's lower version, and no leader without the forced log's mandate.
 
-**Fix.** It takes the map of the leader that its barriers name, whatever the version.
+**Fix.** Once its barriers show an earlier era than they did, it connects and starts anew, as a restart would.
+
+**What failed.** Taking the map of the barrier's leader, whatever its version, was not enough: the script still showed the stall.
 
 **Test.** `tests/bugs/fixed/follower_stalls_after_undone_recovery.py`.
 
-**Cost.** One more barrier a second for each backup command.
+**Cost.** One more barrier a second for each follower.

@@ -117,6 +117,28 @@ impl Cluster {
         self.env.at_level(work).await
     }
 
+    /// Returns once the log is in an earlier era than it was, as when a recovery that was forced by mistake is undone. A
+    /// connection that has seen that recovery trusts neither the true log's leaders nor its map, so it must be made anew.
+    pub async fn until_recovery_is_undone(&self) {
+        let mut latest = 0;
+        loop {
+            let pass = async |barrier: &Barrier| barrier.pass_now(Instant::now() + GLANCE_TIME).await;
+            let passed = match pass(&self.barrier).await {
+                // It may be waiting for the voter that the recovery was forced on.
+                Err(_) => {
+                    let seeds = log_nodes(&self.map.borrow());
+                    pass(&Barrier::start(self.rpc.clone(), seeds)).await
+                }
+                passed => passed,
+            };
+            match passed.map(|it| it.terms.era) {
+                Ok(era) if era < latest => return,
+                era => latest = era.unwrap_or(latest),
+            }
+            sleep(MAP_INTERVAL).await;
+        }
+    }
+
     /// A name that no other backup or run has.
     pub(crate) fn unique_name(&self) -> String {
         format!("{:016x}", self.env.random())
@@ -381,26 +403,16 @@ fn log_nodes(map: &ClusterMap) -> Vec<Address> {
     map.with_role(Role::Log).map(|node| node.address.clone()).collect()
 }
 
-/// Versions can't tell which of two logs to follow, as after a recovery that was forced by mistake and undone. So it takes the map
-/// of the log that passes its barriers, and goes by versions only while none does.
 async fn keep_map_current(rpc: Rpc, barrier: Barrier, publisher: watch::Sender<Arc<ClusterMap>>) {
     while !publisher.is_closed() {
         sleep(MAP_INTERVAL).await;
         let known = publisher.borrow().clone();
         let log_nodes = log_nodes(&known);
-        let passed = barrier.pass_now(Instant::now() + GLANCE_TIME).await.ok();
-        let leader = passed.and_then(|it| it.leaders.keyword.clone());
-        for node in leader.iter().chain(&log_nodes) {
-            let is_leader = leader.as_ref() == Some(node);
+        for node in &log_nodes {
             if let Ok(map) = fetch_map(&rpc, node).await
-                && (is_leader || map.version > known.version)
+                && map.version > known.version
             {
-                publisher.send_if_modified(|it| {
-                    **it != map && {
-                        *it = Arc::new(map);
-                        true
-                    }
-                });
+                publisher.send_replace(Arc::new(map));
                 break;
             }
         }

@@ -88,17 +88,18 @@ pub async fn run(command: Command) -> Result<()> {
             let backup = cluster.at_level(tidemark_backup::create(&cluster, archive, &progress())).await?;
             print(contents(&backup))?;
             if follow {
-                return keep_following(&cluster, backup).await;
+                drop((cluster, backup));
+                return keep_following(&place, &caller).await;
             }
             print(format_args!("{} `tidemark backup follow` adds later ones.", reach(&backup)))
         }
         Command::Follow { place, once, caller } => {
+            if !once {
+                return keep_following(&place, &caller).await;
+            }
             let backup = place.open(caller.timeout).await?;
             let cluster = connect(&caller).await?;
-            match once {
-                true => print(reach(cluster.at_level(Follower::start(&cluster, backup)).await?.backup())),
-                false => keep_following(&cluster, backup).await,
-            }
+            print(reach(cluster.at_level(Follower::start(&cluster, backup)).await?.backup()))
         }
         Command::Verify(place) => {
             let backup = place.open(VERIFY_PATIENCE).await?;
@@ -221,7 +222,7 @@ impl Place {
     }
 }
 
-async fn keep_following(cluster: &Cluster, backup: Backup) -> Result<()> {
+async fn keep_following(place: &Place, caller: &CallerArgs) -> Result<()> {
     // It outlives changes of the cluster key, and reports them as a node does.
     tracing_subscriber::fmt()
         .with_env_filter("error,audit=info")
@@ -229,13 +230,28 @@ async fn keep_following(cluster: &Cluster, backup: Backup) -> Result<()> {
         .with_writer(std::io::stderr)
         .log_internal_errors(false)
         .init();
-    let mut follower = cluster.at_level(Follower::start(cluster, backup)).await?;
-    let interrupted = super::interrupted()?;
-    print(format_args!("{} Following; Ctrl-C stops it.", reach(follower.backup())))?;
+    let (interrupted, mut has_started) = (super::interrupted()?, false);
+    let follow = async {
+        loop {
+            let (backup, cluster) = (place.open(caller.timeout).await?, connect(caller).await?);
+            let run = async {
+                let mut follower = Follower::start(&cluster, backup).await?;
+                has_started = true;
+                print(format_args!("{} Following; Ctrl-C stops it.", reach(follower.backup())))?;
+                Ok(follower.run().await?)
+            };
+            tokio::select! {
+                Err(error) = cluster.at_level(run) => return Err(error),
+                () = cluster.until_recovery_is_undone() => {}
+            }
+        }
+    };
     tokio::select! {
-        Err(error) = cluster.at_level(follower.run()) => Err(error.into()),
-        () = interrupted => print("Stopped. Seals from now on are not in the backup until it is followed again."),
+        failure = follow => return failure,
+        () = interrupted => {}
     }
+    ensure!(has_started, "it was stopped before the backup had caught up");
+    print("Stopped. Seals from now on are not in the backup until it is followed again.")
 }
 
 async fn connect(caller: &CallerArgs) -> Result<Cluster> {
