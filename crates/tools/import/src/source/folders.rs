@@ -1,7 +1,8 @@
 //! The columns that a partitioned table keeps only in its folders' names, as in `court=ca1/part-0.parquet`.
 //!
 //! Other folders have an `=` too, such as a share's `smb-share:server=nas`. So only those count that stand directly above
-//! a file of rows, and that have no bare colon or comma before the `=`.
+//! a file of rows, and that have no bare colon or comma before the `=`. One further up may be a table's too, as in
+//! `docket=24-1138/batch-1/part-0.parquet`, so the user must say whether it is.
 
 use std::path::{self, Path};
 
@@ -17,34 +18,50 @@ const NO_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 const DOUBTFUL_VALUES: [&str; 5] = ["null", "none", "nan", "nat", "<na>"];
 
 /// The names and cells that the folders above a file give its rows, the nearest first.
-pub struct FolderColumns(Vec<(String, String)>);
+#[derive(Default)]
+pub struct FolderColumns {
+    near: Vec<(String, String)>,
+    /// Those above a plain folder.
+    far: Vec<(String, String)>,
+}
 
 impl FolderColumns {
     pub fn of(file: &Path, format: Option<Format>) -> Result<Self, BadInput> {
         if format.is_none_or(|format| format == Format::Text) {
-            return Ok(Self(Vec::new()));
+            return Ok(Self::default());
         }
         let unreadable = |error| Place::file(file).bad(error);
         let written = path::absolute(file).map_err(unreadable)?;
         // A link may be what has the name, or may lead to it.
         let real_folder = written.with_file_name("").canonicalize().map_err(unreadable)?;
         let real_file = written.canonicalize().map_err(unreadable)?;
-        let mut columns = Vec::<(String, String)>::new();
-        for folder in [written.parent(), Some(&real_folder), real_file.parent()].into_iter().flatten() {
-            for (name, cell) in folder.iter().rev().map_while(|name| column(name.to_str()?)) {
-                if columns.iter().all(|(known, _)| *known != name) {
-                    columns.push((name, cell));
-                }
-            }
+        let folders = [written.parent(), Some(&real_folder), real_file.parent()];
+        let names = |folder: &'_ Path| Vec::from_iter(folder.iter().rev().map(|name| column(name.to_str()?)));
+        let mut columns = Self::default();
+        for folder in folders.into_iter().flatten() {
+            columns.near.extend(names(folder).into_iter().map_while(|it| it));
         }
-        Ok(Self(columns))
+        // The programs that write tables number their files, or write Parquet.
+        let name = file.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        if name.contains(|it: char| it.is_ascii_digit()) || name.contains(".parq") {
+            columns.far.extend(
+                [&real_folder, &real_file.with_file_name("")].into_iter().flat_map(|it| names(it)).flatten(),
+            );
+        }
+        Ok(columns)
     }
 
     /// Adds the columns that the row lacks.
     pub fn add_to(&self, row: &mut Row, input: &Input) -> Result<(), String> {
-        for (name, cell) in &self.0 {
+        let (near, far) = (self.near.iter().map(|it| (it, false)), self.far.iter().map(|it| (it, true)));
+        for ((name, cell), is_far) in near.chain(far) {
             if has_column(row, name, input) {
                 continue;
+            } else if is_far && !input.is_ignored(name) && input.kind(name).is_none() {
+                return Err(format!(
+                    "the folder {name}={cell} further up may be a column of this table; give --type {name}=text to \
+                     add it to each row, or --ignore {name}"
+                ));
             }
             let is_doubtful = DOUBTFUL_VALUES.iter().any(|it| it.eq_ignore_ascii_case(cell));
             let value = match cell == NO_VALUE || input.is_ignored(name) {

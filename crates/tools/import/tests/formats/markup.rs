@@ -837,3 +837,31 @@ fn letters_are_refused_if_rules_disagree_whether_they_are_signs() {
         ("<style>p{font:9pt Arial;font-family:Symbol}</style><p>a<b style='font-family:initial'>a", "αa"),
     ]);
 }
+
+#[test]
+fn xml_says_in_attributes_what_calls_a_footnote() {
+    assert_converted(&[
+        (
+            r#"<P>good cause <E T="51">7</E> to waive, 5<E T="51">th</E> <E T="03">7</E></P>"#,
+            "good cause [7] to waive, 5th 7",
+        ),
+        (
+            r#"<p>good cause<ref class="footnoteRef" idref="n2">2</ref> to waive</p>"#,
+            "good cause[2] to waive",
+        ),
+        (
+            r#"<p>cause<xref ref-type="fn">1</xref> in table <xref ref-type="table">1</xref></p>"#,
+            "cause[1] in table 1",
+        ),
+    ]);
+}
+
+#[test]
+fn what_closed_details_hide_is_refused() {
+    let read = |open: &str| {
+        let page = format!("<p>Public.</p><details {open}><summary>More</summary>Zebulon</details>");
+        read("f.jsonl", json!({"id": "a", "text": page}).to_string(), &["--markup", "html"])
+    };
+    assert!(read("").unwrap_err().contains("<details>"));
+    assert!(read("open").is_ok());
+}

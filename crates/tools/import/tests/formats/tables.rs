@@ -39,7 +39,7 @@ fn a_partitioned_tables_folders_give_columns() {
         ("year=2019/court=ca2/../court=ca1", &[], json!({"court": "ca1", "year": 2019})),
         ("matter=m1/Docket No.=24-1138", &[], json!({"matter": "m1", "docket no.": "24-1138"})),
         ("Case #=7/case.court=ca1/a%3Ab=x", &[], json!({"case #": 7, "case.court": "ca1", "a:b": "x"})),
-        ("dt=2024/table/court=ca1", &[], json!({"court": "ca1"})),
+        ("dt=2024/table/court=ca1", &["--ignore", "dt"], json!({"court": "ca1"})),
         ("dt=2024/../plain", &[], json!({})),
         ("smb-share:server=nas,share=legal", &[], json!({})),
         ("Smith v. Jones, No=12", &[], json!({})),
@@ -129,4 +129,17 @@ fn a_file_of_any_name_or_behind_a_link_gets_its_folders_columns() {
     for path in [file, link] {
         assert_eq!(read_path(&path, &[]).unwrap()[0]["fields"], json!({"docket": "24-1138"}));
     }
+}
+
+#[test]
+fn a_column_above_a_plain_folder_is_never_dropped_unasked() {
+    let read =
+        |options| fields_at("docket=24-1138/HIVE_UNION_SUBDIR_1/000000_0.csv", "id,text\na,x\n", options);
+    assert!(read(&[]).unwrap_err().contains("--type docket=text"));
+    assert_eq!(read(&["--type", "docket=text"]), Ok(json!({"docket": "24-1138"})));
+    assert_eq!(read(&["--ignore", "docket"]), Ok(json!({})));
+    assert_eq!(
+        fields_at("docket=7/day/part-0.csv", "id,text,docket\na,x,8\n", &[]),
+        Ok(json!({"docket": 8}))
+    );
 }

@@ -159,11 +159,29 @@ fn role(name: &str, tag: &StartTag<()>, look: Look, before: &Writer) -> Role {
     match name {
         "a" | "span" if has("star-pagination") || has("page-label") => Role::PageMark,
         "a" if has("footnote") || has("footnotemark") => Role::Raised,
+        _ if is_said_to_call_note(name, tag) => Role::Raised,
         "a" if may_call_note(tag, before) => Role::MayBeMark,
         _ if look.raises && Role::of(name) == Some(Role::Inline) => Role::MayBeMark,
         // CourtListener ends such an element before each citation, and begins another after it.
         "pre" if has("inline") => Role::Inline,
         name => Role::of(name).unwrap_or(Role::Words),
+    }
+}
+
+/// As XML has it in `<xref ref-type="fn">`, `<ref class="footnoteRef">` and the Federal Register's `<E T="51">`.
+fn is_said_to_call_note(name: &str, tag: &StartTag<()>) -> bool {
+    const CALLS: [&str; 8] =
+        ["fn", "table-fn", "footnote", "endnote", "footnoteref", "noteref", "sup", "superscript"];
+    let says = |key: &str, values: &[&str]| {
+        attribute(tag, key).is_some_and(|it| it.split_whitespace().any(|word| values.contains(&word)))
+    };
+    match name {
+        "e" => says("t", &["51"]),
+        "fnref" | "footnoteref" | "noteref" | "superscript" => true,
+        "ref" | "xref" | "hi" | "inline" => {
+            ["class", "ref-type", "rend", "type"].iter().any(|key| says(key, &CALLS))
+        }
+        _ => false,
     }
 }
 
@@ -344,7 +362,8 @@ impl Layout {
             self.add(&label[label.trim_end().len()..]);
         } else if label.is_empty()
             || role == Role::MayBeMark
-            || (["su", "sup"].contains(&&*element) && self.writer.is_continued_by(label.trim()))
+            || (["e", "hi", "inline", "su", "sup", "superscript"].contains(&&*element)
+                && self.writer.is_continued_by(label.trim()))
         {
             self.add(&label);
         } else {

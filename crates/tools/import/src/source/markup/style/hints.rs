@@ -27,7 +27,15 @@ pub fn is_unshown(name: &str) -> bool {
 pub fn hiding(element: ElementRef) -> Option<String> {
     let (name, has) = (element.value().name(), |attribute| element.attr(attribute).is_some());
     let is_formulas_source = name.starts_with("annotation") && element.value().name.ns.ends_with("MathML");
-    if is_among(name, UNSHOWN) || is_formulas_source || (name == "dialog" && !has("open")) {
+    // A closed one shows only its summary.
+    let is_folded = || {
+        let is_summary = |it: ElementRef| it.value().name() == "summary";
+        let mut inner = element.children().filter(|it| !ElementRef::wrap(*it).is_some_and(is_summary));
+        name == "details"
+            && !has("open")
+            && inner.any(|it| it.descendants().any(|it| super::tree::texts_of(it).next().is_some()))
+    };
+    if is_among(name, UNSHOWN) || is_formulas_source || is_folded() || (name == "dialog" && !has("open")) {
         Some(format!("<{name}>"))
     } else {
         ["hidden", "popover"].into_iter().find(|it| has(it)).map(String::from)
