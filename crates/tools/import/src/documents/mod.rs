@@ -65,6 +65,10 @@ pub enum Fault {
         "{0}: the fonts do not say which letters they draw. Run OCR on the file, or give --allow-gaps to do without"
     )]
     Unspelled(Places),
+    #[error(
+        "{0}: a form's field or a typed note has a value that the file does not draw. Print it to a new PDF file, or give --allow-gaps to do without"
+    )]
+    Undrawn(Places),
     #[error("it has no text. If it is a scan, run OCR on it")]
     Empty,
     #[error("it has tracked changes. Accept or reject them, and save it again")]
@@ -112,6 +116,7 @@ pub fn is_document(start: &[u8]) -> bool {
     [PDF_START, ZIP_START, OLE_START].iter().any(|sign| start.starts_with(sign))
 }
 
+const RAISED_DIGITS: [char; 10] = ['⁰', '¹', '²', '³', '⁴', '⁵', '⁶', '⁷', '⁸', '⁹'];
 const PDF_START: &[u8] = b"%PDF-";
 const ZIP_START: &[u8] = b"PK\x03\x04";
 /// Word's old format, and the wrapper of an encrypted file.
@@ -158,7 +163,9 @@ impl Colour {
             || (self.is_dark() && other.is_dark())
     }
 
+    /// The eye makes little of blue, so navy is dark too.
     fn is_dark(self) -> bool {
-        self.0.iter().all(|&part| part < 0.35)
+        let [red, green, blue] = self.0;
+        red.max(green).max(blue) < 0.35 || (red.max(green) < 0.15 && blue < 0.55)
     }
 }

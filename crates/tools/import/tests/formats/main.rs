@@ -6,9 +6,11 @@ mod lists;
 mod markup;
 #[cfg(feature = "parquet")]
 mod parquet_files;
+mod pdf_content;
 mod pdf_files;
 mod tables;
 mod typeset;
+mod word_content;
 mod word_files;
 
 use std::{fs, io::Write, path::Path};

@@ -88,7 +88,6 @@ fn letters_that_meet_and_stay_readable_refuse_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a word under sparse marks is stored")]
 fn a_word_under_sparse_marks_is_never_given() {
     let is_stored = |marks: &str| {
         let page = [public(), line(200, 700, 12, "Anna"), line(200, 700, 12, marks)].concat();

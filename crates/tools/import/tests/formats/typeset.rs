@@ -21,6 +21,11 @@ pub fn line(x: u32, y: u32, size: u32, text: &str) -> String {
 
 /// `/X0 Do` draws `/X1` ten times, and so on, which is far too often.
 pub fn pdf(pages: impl IntoIterator<Item = Page>) -> Vec<u8> {
+    pdf_with(pages, "", &[])
+}
+
+/// With more keys for its catalog, and more streams, which are numbered from 16.
+pub fn pdf_with(pages: impl IntoIterator<Item = Page>, catalog: &str, streams: &[(&str, String)]) -> Vec<u8> {
     const FORMS: usize = 12;
     let stream = |keys: &str, content: &str| {
         format!("<< {keys} /Length {} >>\nstream\n{content}\nendstream", content.len())
@@ -33,13 +38,16 @@ pub fn pdf(pages: impl IntoIterator<Item = Page>) -> Vec<u8> {
         "/Shading << /Black << /ShadingType 2 /ColorSpace /DeviceGray /Coords [0 0 612 0] /Function {black} >> >>"
     );
     let font = format!("{font} /Signs << /Type /Font /Subtype /Type1 /BaseFont /ZapfDingbats >>");
+    let unnamed = "/Encoding << /Differences [52 /uniE034 56 /uniE038] >>";
+    let font = format!("{font} /Unnamed << /Type /Font /Subtype /Type1 /BaseFont /Times-Roman {unnamed} >>");
     let resources =
         format!("<< /Font << /F {font} >> /XObject << {forms} >> /ExtGState << {states} >> {shading} >>");
-    let mut objects = vec!["<< /Type /Catalog /Pages 2 0 R >>".to_owned(), String::new(), resources];
+    let mut objects = vec![format!("<< /Type /Catalog /Pages 2 0 R {catalog} >>"), String::new(), resources];
     objects.extend((1..=FORMS).map(|next| {
         let keys = "/Type /XObject /Subtype /Form /BBox [0 0 612 792] /Resources 3 0 R";
         stream(keys, &format!("/X{next} Do ").repeat(if next < FORMS { 10 } else { 0 }))
     }));
+    objects.extend(streams.iter().map(|(keys, content)| stream(keys, content)));
     let mut kids = Vec::new();
     for Page { content, annotations } in pages {
         objects.push(stream("", &content));

@@ -8,7 +8,7 @@ use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
 const NAMESPACE: &str = r#"xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main""#;
 
 /// Each other part comes with its kind, which is also the id of its link.
-fn docx(body: &str, others: &[(&str, &str)]) -> Vec<u8> {
+pub fn docx(body: &str, others: &[(&str, &str)]) -> Vec<u8> {
     let link = |kind: &str| format!(r#"<Relationship Id="{kind}" Type="x/{kind}" Target="{kind}.xml"/>"#);
     let links =
         format!("<Relationships>{}</Relationships>", String::from_iter(others.iter().map(|it| link(it.0))));
@@ -26,11 +26,11 @@ fn docx(body: &str, others: &[(&str, &str)]) -> Vec<u8> {
     file.finish().unwrap().into_inner()
 }
 
-fn run(properties: &str, text: &str) -> String {
+pub fn run(properties: &str, text: &str) -> String {
     format!("<w:r><w:rPr>{properties}</w:rPr><w:t>{text}</w:t></w:r>")
 }
 
-fn paragraph(properties: &str, text: &str) -> String {
+pub fn paragraph(properties: &str, text: &str) -> String {
     format!("<w:p><w:pPr>{properties}</w:pPr>{}</w:p>", run("", text))
 }
 
@@ -379,7 +379,6 @@ fn text_left_of_its_cell_is_never_given() {
 }
 
 #[test]
-#[should_panic(expected = "text right of its cell is stored")]
 fn text_right_of_its_cell_is_never_given() {
     let with_indent = |twips: i32| {
         let own = format!(r#"<w:ind w:right="{twips}"/>"#);
@@ -391,7 +390,6 @@ fn text_right_of_its_cell_is_never_given() {
 }
 
 #[test]
-#[should_panic(expected = "a frame's text under another frame is stored")]
 fn a_frames_text_under_another_frame_is_never_given() {
     let frame = |height: u32, y: u32| {
         let place = format!(r#"w:hAnchor="page" w:vAnchor="page" w:x="2000" w:y="{y}""#);

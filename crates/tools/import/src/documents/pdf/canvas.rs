@@ -11,10 +11,13 @@ use std::{
 
 use hayro_interpret::{
     BlendMode, CacheKey, ClipPath, Context, Device, DrawMode, DrawProps, FillRule, Image, ImageDrawProps,
-    InterpreterCache, InterpreterSettings, InterpreterWarning, Paint, SoftMask, TransformExt,
+    InterpreterCache, InterpreterSettings, InterpreterWarning, Paint, RenderContent, SoftMask, TransformExt,
     font::{Glyph, GlyphRun, PositionedGlyph},
     hayro_cmap::BfString,
-    hayro_syntax::page::Page,
+    hayro_syntax::{
+        object::{self, Dict},
+        page::Page,
+    },
     interpret_page,
     kurbo::{self, Affine, BezPath, PathEl, Point, Rect, Shape, Vec2},
 };
@@ -22,6 +25,7 @@ use hayro_interpret::{
 use super::{
     annotations,
     coats::{Area, Clip, Coat, Ink, LEAST_PEN_POINTS, Picture},
+    forms::{Fields, decoded},
     samples::{Mask, is_block, mean_of},
 };
 use crate::{documents::Colour, source::markup::Font};
@@ -86,6 +90,9 @@ pub struct Canvas {
     /// Thin level lines.
     pub rules: Vec<Rect>,
     pub lacks_font: bool,
+    pub fields: Fields,
+    /// For each open span, its first letter, and the text that the file says it stands for.
+    spans: Vec<(usize, Option<String>)>,
     decodes_pictures: bool,
     clip: Clip,
     /// The opacity, blending and mask of each open group.
@@ -104,7 +111,7 @@ impl Canvas {
         let meets_letters =
             |picture: Rect| sketch.letters.iter().any(|letter| picture.contains(letter.at(0.5, 0.3)));
         let needs_pictures =
-            sketch.pictured_share() >= super::SCAN_SHARE || sketch.pictures().any(meets_letters);
+            sketch.pictured_share() >= super::unread::LARGE_SHARE || sketch.pictures().any(meets_letters);
         if needs_pictures { Self::draw(page, cache, true) } else { sketch }
     }
 
@@ -119,7 +126,17 @@ impl Canvas {
         let settings = InterpreterSettings { warning_sink, ..InterpreterSettings::default() };
         let to_page = page.initial_transform(true).to_kurbo();
         let mut canvas = Self { bounds, decodes_pictures, ..Self::default() };
-        interpret_page(page, &mut Context::new(to_page, bounds, cache, page.xref(), settings), &mut canvas);
+        let mut draw = |render_content| {
+            let settings = InterpreterSettings { render_content, ..settings.clone() };
+            interpret_page(
+                page,
+                &mut Context::new(to_page, bounds, cache, page.xref(), settings),
+                &mut canvas,
+            );
+            canvas.letters.len()
+        };
+        let [own, _] = [RenderContent::PAGE, RenderContent::ANNOTATIONS].map(&mut draw);
+        canvas.fields = Fields::of(page, to_page, &mut canvas.letters[own..]);
         canvas.coats.extend(annotations::coats(page, to_page));
         Self { lacks_font: lacks_font.load(Relaxed), ..canvas }
     }
@@ -172,6 +189,24 @@ impl Canvas {
                 .fold(Colour::WHITE, |below, ink| ink.over(below))
         };
         (0..STEPS * STEPS).filter(|&step| colour(step).0.iter().any(|&part| part < 0.7)).nth(15).is_some()
+    }
+
+    /// Whether the pictures there are not all of one colour.
+    pub fn has_detail(&self, within: Rect) -> bool {
+        let is_near = |coat: &&Coat| {
+            coat.picture.is_some() && coat.letter.is_none() && coat.area.bounds.overlaps(within)
+        };
+        let coats = Vec::from_iter(self.coats.iter().filter(is_near));
+        let colour = |step: u32| {
+            let [x, y] = [f64::from(step) / 144.0, (f64::from(step) * 0.618_034).fract()];
+            let point = within.origin() + Vec2::new(x * within.width(), y * within.height());
+            coats
+                .iter()
+                .filter_map(|coat| coat.ink_at(point))
+                .fold(Colour::WHITE, |below, ink| ink.over(below))
+        };
+        let first = colour(0);
+        !coats.is_empty() && (1..144).filter(|&step| !colour(step).is_like(first)).nth(1).is_some()
     }
 
     fn ink(&self, paint: Option<&Paint>, blend: BlendMode) -> Ink {
@@ -276,8 +311,13 @@ impl<'a> Device<'a> for Canvas {
             Some(Glyph::Outline(glyph)) => glyph.font_data().and_then(|font| font.postscript_name),
             _ => None,
         };
-        let is_wordperfects =
-            font.is_some_and(|name| name.replace(['-', ' '], "").contains("WPTypographicSymbols"));
+        let font = font.unwrap_or_default().replace(['-', ' '], "");
+        let is_wordperfects = font.contains("WPTypographicSymbols");
+        let signs = match font.rsplit('+').next() {
+            Some("Symbol" | "SymbolMT") => Font::Symbol,
+            Some("Wingdings" | "WingdingsRegular") => Font::Wingdings,
+            _ => Font::Usual,
+        };
         let masks = Vec::from_iter(
             self.mask(props.soft_mask.clone())
                 .into_iter()
@@ -297,6 +337,8 @@ impl<'a> Device<'a> for Canvas {
             let mut text = spelling(glyph.as_unicode());
             if is_wordperfects {
                 text = Font::WordPerfect.drawn(&text).unwrap_or(text);
+            } else if text.starts_with(|it| ('\u{f020}'..='\u{f0ff}').contains(&it)) {
+                text = if text == "\u{f020}" { " ".into() } else { signs.drawn(&text).unwrap_or(text) };
             }
             let key = match &**glyph {
                 Glyph::Outline(glyph) => glyph.identifier().glyph_key(),
@@ -355,6 +397,26 @@ impl<'a> Device<'a> for Canvas {
         }
         let outline = to_page * Rect::new(0.0, 0.0, 1.0, 1.0).to_path(0.1);
         self.paint(Area::new(&outline, FillRule::NonZero), ink, Some(picture));
+    }
+
+    fn begin_marked_content(&mut self, _: &[u8], properties: Option<&Dict>) {
+        let told = properties.and_then(|it| it.get::<object::String>(b"ActualText"));
+        self.spans.push((self.letters.len(), told.map(|it| decoded(it.as_bytes()))));
+    }
+
+    /// A span's text only names the letters that their font does not, since it may say more than is drawn.
+    fn end_marked_content(&mut self) {
+        const LONGEST_LIGATURE: usize = 3;
+        let Some((first, Some(told))) = self.spans.pop() else { return };
+        let (letters, count) = (&mut self.letters[first..], told.chars().count());
+        let names = match letters.len() {
+            1 if count <= LONGEST_LIGATURE => vec![told],
+            own if own == count => told.chars().map(String::from).collect(),
+            _ => return,
+        };
+        for (letter, name) in letters.iter_mut().zip(names).filter(|it| !it.0.is_spelled()) {
+            letter.text = spelling(Some(BfString::String(name)));
+        }
     }
 
     fn push_clip_path(&mut self, clip: &ClipPath) {

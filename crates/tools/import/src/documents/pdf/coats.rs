@@ -59,6 +59,11 @@ impl Area {
 pub struct Clip(pub Option<Rc<(Area, Clip)>>);
 
 impl Clip {
+    pub fn is_within(&self, outer: Rect) -> bool {
+        std::iter::successors(self.0.as_ref(), |link| link.1.0.as_ref())
+            .any(|link| outer.contains_rect(link.0.bounds))
+    }
+
     pub fn shows(&self, point: Point) -> bool {
         std::iter::successors(self.0.as_ref(), |link| link.1.0.as_ref()).all(|link| link.0.has(point))
     }

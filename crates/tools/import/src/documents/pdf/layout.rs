@@ -11,15 +11,13 @@ use super::{
     words::{SPACE, Word, upright, usual},
 };
 use crate::documents::BLOCK_MARK;
+use crate::documents::RAISED_DIGITS;
 
-/// Ruled paper and transcripts number at least this many lines.
-const RULED_LINES: usize = 20;
 /// Between two columns, in shares of the font's size.
 const GUTTER: f64 = 0.8;
 /// Each of two columns has at least this many lines of prose.
 const COLUMN_LINES: usize = 4;
 const FOOTNOTE_RULE: &str = "——————";
-const RAISED_DIGITS: [char; 10] = ['⁰', '¹', '²', '³', '⁴', '⁵', '⁶', '⁷', '⁸', '⁹'];
 
 /// Words on one baseline, from left to right.
 struct Line {
@@ -33,8 +31,7 @@ pub fn text(words: Vec<Word>, canvas: &Canvas, as_draft: bool) -> String {
     words.into_iter().for_each(|word| by_turn.entry(word.turn).or_default().push(word));
     let mut directions = Vec::from_iter(by_turn.into_values());
     directions.sort_by_key(|words| words.iter().map(|word| word.letters.len()).sum::<usize>());
-    let Some(mut body) = directions.pop() else { return String::new() };
-    drop_line_numbers(&mut body, canvas.bounds.height());
+    let Some(body) = directions.pop() else { return String::new() };
     let mut text = written(&in_reading_order(lines(body)), canvas, as_draft);
     // A watermark, or a stamp along the margin, must not part a sentence.
     let asides = String::from_iter(directions.into_iter().flat_map(lines).map(|line| line.text() + "\n\n"));
@@ -44,54 +41,6 @@ pub fn text(words: Vec<Word>, canvas: &Canvas, as_draft: bool) -> String {
         None => text += &format!("\n{}", &asides[..asides.len() - 1]),
     }
     text
-}
-
-/// Line numbers count from 1 down a margin. Those of ruled paper fill the page at even steps. A word processor's follow the lines
-/// of prose, which unlike a table's rows often begin in lower case.
-fn drop_line_numbers(words: &mut Vec<Word>, page_height: f64) {
-    let number = |word: &Word| {
-        let digits =
-            (word.letters.len() <= 2).then(|| String::from_iter(word.letters.iter().map(|it| &*it.text)));
-        digits?.parse::<usize>().ok()
-    };
-    let numbers = Vec::from_iter(words.iter().filter_map(|word| Some((word, number(word)?))));
-    let column_from = |first| {
-        let mut column: Vec<&Word> = vec![first];
-        let is_next = |column: &[&Word], &(own, value): &(&Word, usize)| {
-            let last = column[column.len() - 1];
-            value == column.len() + 1
-                && (own.right - last.right).abs() < own.size
-                && (0.8..6.0).contains(&((own.base - last.base) / own.size))
-        };
-        while let Some(&(next, _)) = numbers.iter().find(|it| is_next(&column, it)) {
-            column.push(next);
-        }
-        column
-    };
-    let is_ruling = |column: &Vec<&Word>| {
-        let (first, last) = (column[0], column[column.len() - 1]);
-        let (height, step) = (last.base - first.base, (last.base - first.base) / (column.len() - 1) as f64);
-        let is_even = column.windows(2).all(|pair| (pair[1].base - pair[0].base - step).abs() < 0.2 * step);
-        let runs_on = |number: &&&Word| {
-            let line = words
-                .iter()
-                .filter(|it| (it.base - number.base).abs() < 0.3 * it.size && it.left > number.right);
-            line.min_by(|one, other| one.left.total_cmp(&other.left))
-                .is_some_and(|it| it.letters[0].text.starts_with(char::is_lowercase))
-        };
-        let beside = || words.iter().filter(|word| (first.base..last.base).contains(&word.base));
-        let outside = beside()
-            .filter(|it| it.right < last.left)
-            .count()
-            .min(beside().filter(|it| it.left > last.right).count());
-        let is_paper = column.len() >= RULED_LINES && is_even && height > 0.6 * page_height;
-        let is_prose =
-            || column.len() >= RULED_LINES / 2 && 3 * column.iter().filter(runs_on).count() >= column.len();
-        2 * outside < column.len() && (is_paper || is_prose())
-    };
-    let columns = numbers.iter().filter(|it| it.1 == 1).take(64).map(|it| column_from(it.0));
-    let ruling = Vec::from_iter(columns.filter(is_ruling).flatten().map(|word| word.rank));
-    words.retain(|word| !ruling.contains(&word.rank));
 }
 
 /// From top to bottom. Words whose baselines differ a little share a line, unless they stand above each other.
@@ -216,6 +165,15 @@ fn drawn_in_turn(all: &[Line], band: Range<usize>, gutter: f64) -> Option<Range<
     let has_right = |place: &usize| ranks(*place..place + 1, false).next().is_some();
     let beside = band.clone().find(has_right)?..band.clone().rev().find(has_right)? + 1;
     let (last_left, first_right) = (ranks(beside.clone(), true).max()?, ranks(beside.clone(), false).min()?);
+    // Words that begin otherwise count against it too, such as the dates in a table's first column.
+    let is_drawn_later = |word: &Word| {
+        word.left < gutter
+            && word.rank > first_right
+            && word.letters.iter().any(|it| it.text.starts_with(char::is_alphanumeric))
+    };
+    if all[beside.clone()].iter().flat_map(|line| &line.words).any(is_drawn_later) {
+        return None;
+    }
     // The first column may be the longer.
     let is_of_first =
         |place: &usize| ranks(*place..place + 1, true).all(|rank| (last_left..first_right).contains(&rank));

@@ -4,10 +4,14 @@ mod annotations;
 mod blocks;
 mod canvas;
 mod coats;
+mod forms;
 mod layout;
+mod ocr;
 mod overprints;
+mod ruling;
 mod samples;
 mod sight;
+mod unread;
 mod words;
 
 use hayro_interpret::{
@@ -21,18 +25,8 @@ use hayro_interpret::{
 use tidemark_core::limits::PAGED_TEXT_START;
 use tidemark_text::running_footers;
 
-use self::{
-    canvas::Canvas,
-    sight::{Seen, see},
-};
+use self::{canvas::Canvas, sight::see, unread::Lack};
 use super::{Document, Fault, Leniency, Places, has, is_telling};
-
-/// A page with fewer letters between its margins may owe them all to a court's stamps.
-const FEW_LETTERS: usize = 100;
-/// Pictures that fill this much of such a page may be its text.
-const SCAN_SHARE: f64 = 0.3;
-/// So may this many curved shapes, if its letters were turned into outlines.
-const MANY_SHAPES: usize = 300;
 
 pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
     // The lost end may be an update that took something out.
@@ -47,6 +41,7 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
     check_catalog(&pdf)?;
     let (cache, mut pages) = (InterpreterCache::new(), Vec::new());
     let [mut covered, mut typed_over, mut scanned, mut unspelled, mut unseen] = [const { Vec::new() }; 5];
+    let [mut undrawn, mut pictured, mut signed, mut ruled] = [const { Vec::new() }; 4];
     for (number, page) in (1..).zip(pdf.pages().iter()) {
         if !is_whole(page) {
             return Err(Fault::Damaged(format!("page {number} can't be decoded")));
@@ -56,20 +51,23 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
         covered.extend(is_telling(&seen.covered).then_some(number));
         typed_over.extend(is_telling(&seen.typed_over).then_some(number));
         unseen.extend(is_telling(&seen.unseen).then_some(number));
-        if is_unspelled(&canvas, &seen) {
-            unspelled.push(number);
-            seen.words.clear();
-        } else if is_scan(&canvas, &seen) {
-            scanned.push(number);
-        }
+        undrawn.extend(canvas.fields.has_undrawn.then_some(number));
+        let (pictures, signs) =
+            (unread::pictures(&canvas, &seen), unread::drop_unspelled(&canvas, &mut seen.words));
+        unspelled.extend((signs == Lack::Grave).then_some(number));
+        signed.extend((signs == Lack::Slight).then_some(number));
+        scanned.extend((pictures == Lack::Grave).then_some(number));
+        pictured.extend((pictures == Lack::Slight).then_some(number));
+        ruled.extend(ruling::drop_line_numbers(&mut seen.words, &canvas).then_some(number));
         pages.push(layout::text(seen.words, &canvas, leniency.as_draft));
     }
 
-    let gaps: [(_, fn(_) -> _, _); 4] = [
+    let gaps: [(_, fn(_) -> _, _); 5] = [
         (covered, Fault::Covered, "the covered text of"),
         (typed_over, Fault::TypedOver, "the overprinted text of"),
         (scanned, Fault::Scanned, "the scanned"),
-        (unspelled, Fault::Unspelled, "the unreadable"),
+        (unspelled, Fault::Unspelled, "the unreadable text of"),
+        (undrawn, Fault::Undrawn, "the undrawn values of"),
     ];
     let mut left_out = Vec::new();
     for (numbers, fault, what) in gaps {
@@ -80,7 +78,14 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
         }
     }
     let has_gaps = !left_out.is_empty();
-    left_out.extend(Places::of("page", unseen).map(|places| format!("the invisible text of {places}")));
+    for (numbers, what) in [
+        (unseen, "invisible text"),
+        (pictured, "pictures"),
+        (signed, "unnamed signs"),
+        (ruled, "line numbers"),
+    ] {
+        left_out.extend(Places::of("page", numbers).map(|places| format!("the {what} of {places}")));
+    }
     let text =
         if leniency.as_draft { pages.join("\x0c") } else { with_long_footers_last(&pages.join("\x0c")) };
     Ok(Document { text: format!("{PAGED_TEXT_START}{text}"), left_out, has_gaps })
@@ -134,20 +139,4 @@ fn is_whole(page: &Page) -> bool {
         }
         None => page.page_stream().is_some() || !page.raw().contains_key(b"Contents"),
     }
-}
-
-fn is_unspelled(canvas: &Canvas, seen: &Seen) -> bool {
-    let letters = || seen.words.iter().flat_map(|word| &word.letters);
-    let unknown = letters().filter(|letter| !letter.is_spelled()).count();
-    canvas.lacks_font || (unknown > 40 && 10 * unknown > letters().count())
-}
-
-fn is_scan(canvas: &Canvas, seen: &Seen) -> bool {
-    let body = canvas.body();
-    let letters =
-        seen.words.iter().flat_map(|word| &word.letters).filter(|letter| body.contains(letter.origin));
-    !seen.has_ocr
-        && letters.filter(|letter| letter.text.starts_with(char::is_alphabetic)).count() < FEW_LETTERS
-        && (canvas.curved_shapes() >= MANY_SHAPES
-            || (canvas.pictured_share() >= SCAN_SHARE && canvas.has_ink(body)))
 }

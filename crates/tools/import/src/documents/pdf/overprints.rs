@@ -21,8 +21,13 @@ pub fn copies(letters: &[Letter], sights: &[Sight]) -> Vec<bool> {
         let near = order[rank + 1..]
             .iter()
             .take_while(|&&it| key(it).0 == key(one).0 && key(it).1 - key(one).1 <= reach);
-        if let Some(&other) =
-            near.take(256).find(|&&it| letters[it].origin.distance(letters[one].origin) <= reach)
+        // Two layers of OCR place a word's letters differently, so they are compared word by word.
+        let is_of_other_layer = |other: usize| {
+            sights[one] == Sight::Ocr && sights[other] == Sight::Ocr && one.abs_diff(other) > 1
+        };
+        if let Some(&other) = near
+            .take(256)
+            .find(|&&it| letters[it].origin.distance(letters[one].origin) <= reach && !is_of_other_layer(it))
         {
             let (first, last) = (&letters[one.min(other)], &letters[one.max(other)]);
             let is_whited_out = last.origin.distance(first.origin) < 0.02 * first.size()
@@ -48,7 +53,16 @@ pub fn are_neighbours(letters: &[Letter], one: usize, other: usize) -> bool {
         && (next.origin - first.origin).dot(first.advance) > 0.6 * first.advance.length_squared()
 }
 
-/// One letter may only have an accent or a tick on it. So it is typed over only if another is, a little further along its line.
+/// Whether they stand on one baseline, and the narrower is mostly within the other.
+pub fn shares_place(one: &Letter, other: &Letter) -> bool {
+    let (step, [own, others]) = (other.origin - one.origin, [one, other].map(|it| it.advance.length()));
+    let start = step.dot(one.advance) / own;
+    step.dot(one.up).abs() < 0.1 * one.up.length_squared()
+        && own.min(start + others) - start.max(0.0) > 0.5 * own.min(others)
+}
+
+/// One letter may only have an accent or a tick on it. So it is typed over only if another is, a little further along its line,
+/// or if several signs are struck on it.
 pub fn forgive_lone_letters(letters: &[Letter], sights: &mut [Sight]) {
     const NEAR_LETTERS: usize = 4;
     let typed = Vec::from_iter((0..letters.len()).filter(|&place| sights[place] == Sight::TypedOver));
@@ -56,7 +70,17 @@ pub fn forgive_lone_letters(letters: &[Letter], sights: &mut [Sight]) {
         typed.iter().copied().filter(|&it| letters[it].text.starts_with(char::is_alphanumeric)),
     );
     typed.iter().for_each(|&place| sights[place] = Sight::Shown);
+    let signs = Vec::from_iter(
+        typed
+            .iter()
+            .map(|&it| &letters[it])
+            .filter(|it| !it.text.starts_with(char::is_alphanumeric))
+            .take(256),
+    );
     for (rank, &one) in typed_words.iter().enumerate() {
+        if signs.iter().filter(|sign| shares_place(&letters[one], sign)).count() > 1 {
+            sights[one] = Sight::TypedOver;
+        }
         for &other in typed_words[rank + 1..].iter().take(NEAR_LETTERS) {
             let (up, step) = (letters[one].up, letters[other].origin - letters[one].origin);
             let [along, across] = [up.cross(step), up.dot(step)].map(|it| it.abs() / up.length_squared());

@@ -10,7 +10,8 @@ use hayro_interpret::kurbo::{Point, Rect};
 use super::{
     canvas::{BLOCK, Canvas, Letter},
     coats::{Coat, Ink},
-    overprints::{are_neighbours, copies, copy_reach, forgive_lone_letters},
+    ocr,
+    overprints::{are_neighbours, copies, copy_reach, forgive_lone_letters, shares_place},
     words::{Word, words},
 };
 use crate::documents::Colour;
@@ -92,17 +93,18 @@ pub fn see(canvas: &Canvas) -> Seen {
             Sight::Unseen => seen.unseen += &letter.text,
         }
     }
-    let words = Vec::from_iter(
+    let mut words = Vec::from_iter(
         words(kept)
             .into_iter()
             .map(|word| (if word.is_ocr { strips.writing(&word) } else { Sight::Shown }, word)),
     );
+    ocr::cover_labelled(&mut words);
     // Then the picture is another page, or a photograph, and the rest meet its marks by chance.
     let fitting = words.iter().filter(|it| it.0 == Sight::Ocr).count();
     let is_of_other_words = 2 * words.iter().filter(|it| it.1.is_ocr && it.0 != Sight::Ocr).count() > fitting;
     for (sight, word) in words {
         let is_typed_over = word.letters.iter().any(|letter| letter.is_typed_over);
-        let text = || String::from_iter(word.letters.iter().map(|letter| &*letter.text));
+        let text = || word.text();
         match sight {
             // Courts stamp their numbers over a page's header, and over each other's.
             Sight::Shown if is_typed_over && !canvas.body().contains(word.letters[0].origin) => {
@@ -120,6 +122,9 @@ pub fn see(canvas: &Canvas) -> Seen {
             _ => seen.unseen += &text(),
         }
     }
+    ocr::drop_second_layer(&mut seen.words);
+    let ticks = canvas.fields.ticks.iter().flat_map(|tick| self::words(vec![(tick.clone(), false)]));
+    seen.words.extend(ticks.map(|tick| Word { rank: usize::MAX, ..tick }));
     seen
 }
 
@@ -145,7 +150,7 @@ impl<'a> Strips<'a> {
     fn of(canvas: &'a Canvas) -> Self {
         let count = ((canvas.bounds.height() / STRIP_POINTS) as usize + 1).min(MOST_STRIPS);
         let is_scan = canvas.pictured_share() >= WHOLE_SCAN_SHARE;
-        let is_outlines = canvas.curved_shapes() >= super::MANY_SHAPES;
+        let is_outlines = canvas.curved_shapes() >= super::unread::MANY_SHAPES;
         let mut strips = Self { canvas, coats: vec![Vec::new(); count], is_scan, is_outlines };
         for (place, Coat { area, .. }) in canvas.coats.iter().enumerate() {
             (strips.strip(area.bounds.y0)..=strips.strip(area.bounds.y1))
@@ -226,8 +231,14 @@ impl<'a> Strips<'a> {
         let is_solid = taken(&typed) >= COVERED_SHARE;
         let is_mark = |coat: &usize| coats[*coat].letter.is_some_and(|other| letters[other].is_mark());
         typed.retain(|coat| !is_line(coat) && !is_mark(coat));
+        // A sparse mark, such as `*`, takes few points wherever it is typed.
+        let is_struck =
+            typed.iter().filter_map(|&coat| coats[coat].letter).map(|it| &letters[it]).any(|it| {
+                let is_inked = it.ink.is_some_and(|ink| !ink.over(Colour::WHITE).is_like(Colour::WHITE));
+                is_inked && it.clip.shows(it.at(0.5, 0.3)) && shares_place(letter, it)
+            });
         match sight {
-            Sight::Shown if is_solid || taken(&typed) >= TYPED_SHARE => Sight::TypedOver,
+            Sight::Shown if is_solid || is_struck || taken(&typed) >= TYPED_SHARE => Sight::TypedOver,
             _ if is_solid => Sight::Covered,
             _ => sight,
         }
@@ -267,25 +278,12 @@ impl<'a> Strips<'a> {
 
     /// Whether the page shows writing where OCR has put a word.
     fn writing(&self, word: &Word) -> Sight {
-        const ACROSS: usize = 48;
-        const DOWN: usize = 6;
-        let (first, last) = (&word.letters[0], &word.letters[word.letters.len() - 1]);
-        let points = Vec::from_iter((0..ACROSS * DOWN).map(|step| {
-            let height = 0.05 + 0.45 * (step / ACROSS) as f64 / DOWN as f64;
-            let along = 0.08 + 0.84 * (step % ACROSS) as f64 / ACROSS as f64;
-            first.at(0.0, height).lerp(last.at(1.0, height), along)
-        }));
+        let points = ocr::points(word);
         let mut coats = self.coats_in(around(points.iter().copied()));
         coats.retain(|&place| self.canvas.coats[place].letter.is_none());
-        let colours = Vec::from_iter(points.iter().map(|&it| painted(Colour::WHITE, &self.inks(&coats, it))));
-        let paper = colours.iter().filter(|colour| colour.0.iter().sum::<f32>() > 1.6);
-        if 10 * colours.iter().filter(|colour| colour.is_dark()).count() >= 9 * colours.len() {
-            Sight::Covered
-        } else if colours.iter().all(|colour| colour.is_like(colours[0])) || 4 * paper.count() < colours.len()
-        {
-            Sight::Unseen
-        } else {
-            Sight::Ocr
-        }
+        ocr::sight(
+            word,
+            &Vec::from_iter(points.iter().map(|&it| painted(Colour::WHITE, &self.inks(&coats, it)))),
+        )
     }
 }

@@ -63,8 +63,12 @@ impl Word {
         }
     }
 
+    pub fn text(&self) -> String {
+        self.letters.iter().map(|letter| &*letter.text).collect()
+    }
+
     /// The gap is in shares of the font's size.
-    fn is_followed_by(&self, next: &Self, widest_gap: f64) -> bool {
+    pub fn is_followed_by(&self, next: &Self, widest_gap: f64) -> bool {
         let size = self.size.max(next.size);
         (self.turn, self.is_ocr) == (next.turn, next.is_ocr)
             && (next.base - self.base).abs() < 0.55 * size
@@ -110,6 +114,7 @@ pub fn words(letters: Vec<(Letter, bool)>) -> Vec<Word> {
         space = None;
         all.push(Word { rank: all.len(), ..next });
     }
+    let mut all = with_spaced_letters_joined(all);
     // So a raised number stays in its line, and a slanting line of a scan stays whole.
     for row in all.chunk_by_mut(|word, next| word.is_followed_by(next, 2.5)) {
         let size = usual(row.iter(), |word| word.size).size;
@@ -117,6 +122,47 @@ pub fn words(letters: Vec<(Letter, bool)>) -> Vec<Word> {
         row.iter_mut().for_each(|word| word.base = base);
     }
     all
+}
+
+/// A heading may have the same wide gap after each letter. Then only a space or a wider gap parts its words.
+fn with_spaced_letters_joined(all: Vec<Word>) -> Vec<Word> {
+    const LEAST_LETTERS: usize = 5;
+    const WIDEST_SPACING: f64 = 0.55;
+    // Kerning may have closed a few of the gaps.
+    let is_scrap = |word: &Word| word.letters.len() <= 3 && !word.is_ocr;
+    let mut joins = Vec::with_capacity(all.len());
+    for row in all.chunk_by(|word, next| is_scrap(word) && is_scrap(next) && word.is_followed_by(next, 2.0)) {
+        let gap = |pair: &[Word]| (pair[1].left - pair[0].right) / pair[0].size;
+        let mut gaps = Vec::from_iter(row.windows(2).filter(|pair| !pair[0].is_spaced).map(gap));
+        gaps.sort_by(f64::total_cmp);
+        let letters = || row.iter().flat_map(|word| &word.letters);
+        let (count, alphabetic) =
+            (letters().count(), letters().filter(|it| it.text.starts_with(char::is_alphabetic)).count());
+        // Without spaces in the file, digits or signs that stand apart are a table's or a formula's.
+        let is_writing = if row[..row.len() - 1].iter().any(|it| it.is_spaced) {
+            2 * alphabetic > count
+        } else {
+            alphabetic + 1 >= count
+        };
+        let is_spaced_out =
+            count >= LEAST_LETTERS && is_writing && gaps.len() >= 3 * (count - row.len()).max(1);
+        let spacing = gaps.get(gaps.len() / 2).filter(|it| is_spaced_out && **it < WIDEST_SPACING);
+        joins.push(false);
+        joins.extend(
+            row.windows(2).map(|pair| !pair[0].is_spaced && spacing.is_some_and(|it| gap(pair) < it + SPACE)),
+        );
+    }
+    let mut joined = Vec::<Word>::new();
+    for (word, joins) in all.into_iter().zip(joins) {
+        match joined.last_mut().filter(|_| joins) {
+            Some(last) => {
+                last.is_spaced = word.is_spaced;
+                last.add(word);
+            }
+            None => joined.push(word),
+        }
+    }
+    joined
 }
 
 /// The word of the middle letter, if all were sorted by that measure. There must be a word.

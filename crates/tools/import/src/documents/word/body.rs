@@ -8,10 +8,14 @@ use std::{
 use roxmltree::{Node, NodeId};
 
 use super::{
-    attribute, child, name,
+    attribute, child,
+    fields::{Counts, Field},
+    name,
+    notes::NoteNumbers,
     numbering::Numbering,
-    room::{cut_off, is_crushed, is_left_of_its_cell, is_set_off},
-    shapes::{is_covering_frame, may_cover},
+    numbers,
+    room::{cut_off, is_crushed, is_left_of_its_cell, is_right_of_its_cell, is_set_off, page_width},
+    shapes::{is_covering_frame, may_cover, unread_area},
     styles::{Look, Styles},
 };
 use crate::{
@@ -21,6 +25,19 @@ use crate::{
 
 const ADDED: [&str; 3] = ["ins", "moveTo", "cellIns"];
 const REMOVED: [&str; 3] = ["del", "moveFrom", "cellDel"];
+
+/// A picture of this many square points, or two fifths of a sheet, may be a scanned page.
+const PAGE_AREA: f32 = 190_000.0;
+/// A smaller one than this is a seal, a signature or the like.
+const LARGE_AREA: f32 = 36_000.0;
+
+/// What a reader sees, and the text lacks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Missing {
+    Page,
+    Picture,
+    Field,
+}
 
 pub struct Writer<'s, 'a, 'i> {
     styles: &'s Styles<'a, 'i>,
@@ -32,6 +49,8 @@ pub struct Writer<'s, 'a, 'i> {
     pub paragraphs: Vec<String>,
     /// The paragraphs, counted from 1, that have left text out, each with the cause.
     pub unread: Vec<(usize, Look)>,
+    pub missing: Vec<(usize, Missing)>,
+    pub note_numbers: NoteNumbers<'a, 'i>,
     /// Those that have a shape which may cover some.
     pub boxes: Vec<usize>,
     pub has_changes: bool,
@@ -45,21 +64,28 @@ pub struct Writer<'s, 'a, 'i> {
     is_in_margin: bool,
     /// The text boxes that it anchors, which follow it.
     anchored: Vec<Node<'a, 'i>>,
-    /// For each open field, whether its code is still being read.
-    fields: Vec<bool>,
-    /// Whether each note that was called is an endnote, and its id.
-    called: Vec<(bool, &'a str)>,
+    /// Those that are open.
+    fields: Vec<Field<'a, 'i>>,
+    counts: Counts,
+    /// Whether each note that was called is an endnote, its id, and its label.
+    called: Vec<(bool, &'a str, String)>,
+    /// Digits that come next are another number than those that the paragraph ends with.
+    is_number_ended: bool,
 }
 
 impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
-    pub fn new(styles: &'s Styles<'a, 'i>, numbering: Numbering<'a, 'i>, page_width: f32) -> Self {
+    pub fn new(styles: &'s Styles<'a, 'i>, numbering: Numbering<'a, 'i>, body: Node<'a, 'i>) -> Self {
         let (paragraphs, unread, cramped, boxes, anchored, fields, called) = Default::default();
         let (has_changes, has_comments, has_foreign_part, open, open_unread, is_in_margin) =
             Default::default();
         Self {
             styles,
             numbering,
-            page_width,
+            page_width: page_width(body),
+            note_numbers: NoteNumbers::of(body),
+            missing: Vec::new(),
+            counts: Counts::default(),
+            is_number_ended: false,
             marks_blocks: false,
             paragraphs,
             unread,
@@ -99,9 +125,9 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
     pub fn notes(&mut self, parts: [Node<'a, 'i>; 2]) {
         let by_id =
             parts.map(|part| HashMap::<_, _>::from_iter(part.children().map(|it| (attribute(it, "id"), it))));
-        for (place, (is_endnote, id)) in mem::take(&mut self.called).into_iter().enumerate() {
+        for (is_endnote, id, label) in mem::take(&mut self.called) {
             if let Some(&note) = by_id[usize::from(is_endnote)].get(&Some(id)) {
-                self.open = format!("[{}] ", place + 1);
+                self.open = label + " ";
                 self.blocks(note);
             }
         }
@@ -132,6 +158,22 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
                 self.children(node, None);
                 self.open.push('\t');
             }
+            ("fldSimple", Some(paragraph)) => {
+                let code = attribute(node, "instr").unwrap_or_default().into();
+                self.fields.push(Field { code, is_separated: true, ..Field::default() });
+                self.children(node, Some(paragraph));
+                let (look, _) = self.styles.of_run(child(node, "r").unwrap_or(node), paragraph);
+                let drawn = self.end_field();
+                self.write(&drawn, look);
+            }
+            (_, Some(_)) if numbers::is_formulas_part(node) => {
+                let [before, after] = numbers::signs_around(node);
+                self.is_number_ended = true;
+                self.write(before, Look::Shown);
+                self.children(node, paragraph);
+                self.write(after, Look::Shown);
+                self.is_number_ended = true;
+            }
             _ => self.children(node, paragraph),
         }
     }
@@ -146,10 +188,15 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
         self.cramped.extend(cut_off(paragraph, self.styles));
         self.cramped.extend(is_crushed(paragraph, self.styles, self.page_width).then(|| paragraph.id()));
         self.cramped.extend(is_left_of_its_cell(paragraph, self.styles).then(|| paragraph.id()));
+        self.cramped.extend(is_right_of_its_cell(paragraph, self.styles).then(|| paragraph.id()));
         self.boxes.extend(is_covering_frame(paragraph, self.styles).then_some(self.paragraphs.len() + 1));
         let start = self.open.len();
         self.children(paragraph, Some(paragraph));
-        if let Some(label) = label.filter(|_| !self.open[start..].trim().is_empty()) {
+        // A heading such as `ARTICLE I` may be all label. It is drawn as the paragraph's mark is.
+        let own = child(paragraph, "pPr").unwrap_or(paragraph);
+        let is_shown =
+            || self.styles.of_run(own, paragraph).0 == Look::Shown && !self.cramped.contains(&paragraph.id());
+        if let Some(label) = label.filter(|_| !self.open[start..].trim().is_empty() || is_shown()) {
             self.open.insert_str(start, &(label + " "));
         }
         if self.marks_blocks
@@ -158,6 +205,9 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
             && is_set_off(paragraph, self.styles)
         {
             self.open = format!("{BLOCK_MARK}{}", self.open.trim().replace('\n', &format!("\n{BLOCK_MARK}")));
+        }
+        if child(own, "sectPr").is_some() {
+            self.note_numbers.end_section();
         }
         // A table's row is one paragraph, unless a cell has several.
         let ends_cell = paragraph
@@ -187,18 +237,29 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
         let drawn = |font: Font, text: &str| font.drawn(text).unwrap_or_else(|| "\u{fffd}".into());
         for part in run.children() {
             let text = match name(part) {
+                "fldChar" if attribute(part, "fldCharType") == Some("end") => self.end_field(),
                 "fldChar" => {
-                    match attribute(part, "fldCharType") {
-                        Some("begin") => self.fields.push(true),
-                        Some("separate") => {
-                            self.fields.last_mut().into_iter().for_each(|is_code| *is_code = false)
+                    match (attribute(part, "fldCharType"), self.fields.last_mut()) {
+                        (Some("begin"), _) => {
+                            self.fields.push(Field { data: child(part, "ffData"), ..Field::default() })
                         }
-                        _ => drop(self.fields.pop()),
+                        (_, Some(field)) => field.is_separated = true,
+                        _ => {}
                     }
                     continue;
                 }
-                _ if self.fields.contains(&true) => continue,
-                "t" => drawn(font, &part.text().unwrap_or_default().replace(char::is_control, " ")),
+                "instrText" => {
+                    self.fields
+                        .last_mut()
+                        .into_iter()
+                        .for_each(|it| it.code += part.text().unwrap_or_default());
+                    continue;
+                }
+                _ if self.is_in_code() => continue,
+                "t" => {
+                    let text = drawn(font, &part.text().unwrap_or_default().replace(char::is_control, " "));
+                    numbers::at_height(self.styles.height(run, paragraph), text, &self.open)
+                }
                 "sym" => {
                     let font = Font::named(&attribute(part, "font").unwrap_or_default().to_lowercase());
                     let code = attribute(part, "char").and_then(|it| u32::from_str_radix(it, 16).ok());
@@ -210,10 +271,8 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
                 "tab" | "ptab" => "\t".into(),
                 "br" | "cr" => "\n".into(),
                 "noBreakHyphen" => "-".into(),
-                "footnoteReference" | "endnoteReference" if look == Look::Shown => {
-                    self.called
-                        .push((name(part) == "endnoteReference", attribute(part, "id").unwrap_or_default()));
-                    format!("[{}]", self.called.len())
+                "footnoteReference" | "endnoteReference" => {
+                    self.call(part, look, self.styles.is_vanished(run, paragraph))
                 }
                 "footnoteRef" | "endnoteRef" | "rPr" => continue,
                 "commentReference" => {
@@ -231,22 +290,57 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
                     continue;
                 }
             };
-            match look {
-                Look::Shown if self.open.ends_with("] ") => self.open += text.trim_start_matches([' ', '\t']),
-                Look::Shown => self.open += &text,
-                _ => {
-                    let unread = self.open_unread.entry(look).or_default();
-                    *unread += &text;
-                    self.open += match look {
-                        Look::Hidden => "",
-                        Look::Covered => " ",
-                        // A space or one letter tells nothing, and is often squeezed to adjust a line.
-                        _ if unread.matches(char::is_alphanumeric).nth(1).is_none() => &text,
-                        _ => " ",
-                    };
-                }
+            self.write(&text, look);
+        }
+    }
+
+    fn write(&mut self, text: &str, look: Look) {
+        if text.is_empty() {
+            return;
+        }
+        self.fields.iter_mut().for_each(|field| field.has_result = true);
+        let is_number_ended = mem::take(&mut self.is_number_ended);
+        match look {
+            Look::Shown if self.open.ends_with("] ") => self.open += text.trim_start_matches([' ', '\t']),
+            Look::Shown => numbers::append(&mut self.open, text, is_number_ended),
+            _ => {
+                let unread = self.open_unread.entry(look).or_default();
+                *unread += text;
+                self.open += match look {
+                    Look::Hidden => "",
+                    Look::Covered => " ",
+                    // A space or one letter tells nothing, and is often squeezed to adjust a line.
+                    _ if unread.matches(char::is_alphanumeric).nth(1).is_none() => text,
+                    _ => " ",
+                };
             }
         }
+    }
+
+    fn is_in_code(&self) -> bool {
+        self.fields.iter().any(|field| !field.is_separated)
+    }
+
+    /// Gives what the field draws, if it has no result.
+    fn end_field(&mut self) -> String {
+        let Some(field) = self.fields.pop().filter(|_| !self.is_in_code()) else { return String::new() };
+        let drawn = field.drawn(&mut self.counts);
+        self.missing.extend(drawn.is_none().then_some((self.paragraphs.len() + 1, Missing::Field)));
+        drawn.unwrap_or_default()
+    }
+
+    /// Gives the call's text. A note whose call is white is printed all the same, but not one whose call has vanished.
+    fn call(&mut self, call: Node<'a, 'i>, look: Look, is_vanished: bool) -> String {
+        let is_endnote = name(call) == "endnoteReference";
+        let has_own_mark = matches!(attribute(call, "customMarkFollows"), Some("1" | "true" | "on"));
+        let number = if has_own_mark { String::new() } else { self.note_numbers.next(is_endnote) };
+        let label = if look == Look::Shown { number } else { String::new() };
+        if is_vanished {
+            self.unread.push((self.paragraphs.len() + 1, Look::Hidden));
+        } else {
+            self.called.push((is_endnote, attribute(call, "id").unwrap_or_default(), label.clone()));
+        }
+        label
     }
 
     fn drawing(&mut self, node: Node<'a, 'i>) {
@@ -259,6 +353,11 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
                 self.anchored.push(node);
             }
             _ => {
+                let area = unread_area(node).filter(|it| *it >= LARGE_AREA && !self.is_in_margin);
+                let is_backdrop = matches!(attribute(node, "behindDoc"), Some("1" | "true"));
+                let kind =
+                    |area| if area >= PAGE_AREA && !is_backdrop { Missing::Page } else { Missing::Picture };
+                self.missing.extend(area.map(|area| (self.paragraphs.len() + 1, kind(area))));
                 self.boxes.extend(may_cover(node).then_some(self.paragraphs.len() + 1));
                 node.children().for_each(|inner| self.drawing(inner));
             }

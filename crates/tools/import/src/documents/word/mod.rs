@@ -2,7 +2,10 @@
 
 mod body;
 mod effects;
+mod fields;
+mod notes;
 mod numbering;
+mod numbers;
 mod room;
 mod shapes;
 mod styles;
@@ -14,7 +17,7 @@ use roxmltree::{Document as Xml, Node};
 use zip::{ZipArchive, result::ZipError};
 
 use self::{
-    body::Writer,
+    body::{Missing, Writer},
     numbering::Numbering,
     styles::{Look, Styles},
 };
@@ -22,6 +25,8 @@ use super::{Document, Fault, Leniency, Places};
 
 /// Thirty times the longest text, for its markup.
 const MAX_PART_BYTES: u64 = 256 << 20;
+/// A table within a table takes three levels.
+const MAX_DEPTH: i32 = 150;
 
 struct Package<'a>(ZipArchive<Cursor<&'a [u8]>>);
 
@@ -69,6 +74,17 @@ impl Package<'_> {
 }
 
 fn parse(xml: &str) -> Result<Xml<'_>, Fault> {
+    // The parser, too, takes stack for each level.
+    let mut depth = 0;
+    for tag in xml.split('<').skip(1).filter(|it| !it.starts_with(['?', '!'])) {
+        let is_empty = tag.trim_end().ends_with("/>");
+        depth += if tag.starts_with('/') { -1 } else { i32::from(!is_empty) };
+        if depth > MAX_DEPTH {
+            return Err(Fault::Unsupported(format!(
+                "its parts are nested over {MAX_DEPTH} deep. Save it as PDF"
+            )));
+        }
+    }
     Xml::parse(xml).map_err(|error| Fault::Damaged(format!("its XML is wrong at {}", error.pos())))
 }
 
@@ -113,7 +129,7 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
     let margins = margins.iter().map(|xml| parse(xml)).collect::<Result<Vec<_>, _>>()?;
 
     let styles = Styles::of(styles.root_element());
-    let mut writer = Writer::new(&styles, Numbering::of(numbering.root_element()), room::page_width(body));
+    let mut writer = Writer::new(&styles, Numbering::of(numbering.root_element()), body);
     writer.marks_blocks = leniency.as_draft;
     writer.blocks(body);
     margins.iter().for_each(|margin| writer.margin(margin.root_element()));
@@ -142,6 +158,14 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
             None => {}
         }
     }
+    let missing = |kind| {
+        Places::of("paragraph", writer.missing.iter().filter(|it| it.1 == kind).map(|it| it.0).collect())
+    };
+    match missing(Missing::Page) {
+        Some(places) if leniency.allow_gaps => left_out.push(format!("the scanned {places}")),
+        Some(places) => return Err(Fault::Scanned(places)),
+        None => {}
+    }
     let has_gaps = !left_out.is_empty();
     if let Some(places) = Places::of("paragraph", writer.boxes).filter(|_| !leniency.accept_changes) {
         return Err(Fault::Unsupported(format!(
@@ -149,6 +173,10 @@ pub fn read(bytes: &[u8], leniency: Leniency) -> Result<Document, Fault> {
         )));
     }
     left_out.extend(places(Look::Hidden).map(|places| format!("the hidden text of {places}")));
+    left_out.extend(missing(Missing::Picture).map(|places| format!("the pictures of {places}")));
+    left_out.extend(missing(Missing::Field).map(|places| format!("what a field draws in {places}")));
+    left_out
+        .extend(writer.note_numbers.is_unsure.then(|| "the numbers that its notes have on each page".into()));
     left_out.extend(writer.has_comments.then(|| "its comments".into()));
     Ok(Document { text: writer.paragraphs.join("\n\n"), left_out, has_gaps })
 }

@@ -75,8 +75,8 @@ fn at_level<'a, 'i>(node: Node<'a, 'i>, wanted: &str, level: usize) -> Option<No
     })
 }
 
-/// Numbers that Word spells out, as in `FIRST`, are written in digits.
-fn written(format: Option<&str>, number: i32) -> String {
+/// A format that is not known is written in digits.
+pub fn written(format: Option<&str>, number: i32) -> String {
     let are_capital = format.is_some_and(|it| it.starts_with("upper"));
     let written = match format {
         Some("none") => return String::new(),
@@ -88,7 +88,48 @@ fn written(format: Option<&str>, number: i32) -> String {
         }
         Some("lowerRoman" | "upperRoman") => Numerals::Roman { are_capital }.written(number),
         Some("decimalZero") => Numerals::TwoDigits.written(number),
+        Some("cardinalText") => spelled(number),
+        Some("ordinalText") => spelled(number).map(ordinal),
+        Some("ordinal") => Some(match (number % 100 / 10, number % 10) {
+            (1, _) | (_, ..=0 | 4..) => format!("{number}th"),
+            (_, last) => format!("{number}{}", ["st", "nd", "rd"][last as usize - 1]),
+        }),
         _ => None,
     };
     written.unwrap_or_else(|| number.to_string())
+}
+
+/// As in `Twenty-one`, up to 999.
+fn spelled(number: i32) -> Option<String> {
+    const UNITS: &str = "Zero One Two Three Four Five Six Seven Eight Nine Ten Eleven Twelve Thirteen Fourteen Fifteen \
+        Sixteen Seventeen Eighteen Nineteen";
+    const TENS: &str = "Twenty Thirty Forty Fifty Sixty Seventy Eighty Ninety";
+    let word = |words: &str, place: i32| words.split(' ').nth(place as usize).map(String::from);
+    let (start, joint, rest) = match number {
+        0..20 => return word(UNITS, number),
+        20..100 => (word(TENS, number / 10 - 2)?, "-", number % 10),
+        100..1000 => (word(UNITS, number / 100)? + " hundred", " ", number % 100),
+        _ => return None,
+    };
+    Some(if rest == 0 { start } else { start + joint + &spelled(rest)?.to_lowercase() })
+}
+
+/// Makes `Twenty-first` of `Twenty-one`.
+fn ordinal(cardinal: String) -> String {
+    const ENDINGS: [(&str, &str); 10] = [
+        ("One", "First"),
+        ("one", "first"),
+        ("Two", "Second"),
+        ("two", "second"),
+        ("hree", "hird"),
+        ("ve", "fth"),
+        ("ight", "ighth"),
+        ("ine", "inth"),
+        ("y", "ieth"),
+        ("", "th"),
+    ];
+    ENDINGS
+        .iter()
+        .find_map(|(old, new)| Some(cardinal.strip_suffix(old)?.to_owned() + new))
+        .unwrap_or(cardinal)
 }

@@ -142,6 +142,26 @@ pub fn is_left_of_its_cell<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 
     left + padding(cell, styles, &["left", "start"]).unwrap_or(USUAL_PADDING_POINTS) < -size
 }
 
+/// Whether an indent lets a line run so far right of its cell that whole letters are cut off.
+pub fn is_right_of_its_cell<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> bool {
+    let holder = paragraph.ancestors().find(|it| ["tc", "txbxContent"].contains(&name(*it)));
+    let Some(cell) = holder.filter(|it| name(*it) == "tc") else { return false };
+    let Indents { start, end, .. } = Indents::of(paragraph, styles);
+    if end >= 0.0 {
+        return false;
+    }
+    let cells = cell.parent().into_iter().flat_map(|row| row.children()).filter(|it| name(*it) == "tc");
+    let width = cell_width(cell, styles).unwrap_or_else(|| USUAL_WIDTH_POINTS / cells.count() as f32);
+    let Lines { size, span: Some((_, to)), .. } = Lines::of(paragraph, styles, width) else { return false };
+    let spare = (width - end - to).max(0.0);
+    let right = match styles.paragraph_properties(paragraph).find_map(|it| value(it, "jc")) {
+        Some("center") => width - end - spare / 2.0,
+        Some("right" | "end") => width - end,
+        _ => (width - end - spare).max(start),
+    };
+    right > width + padding(cell, styles, &["right", "end"]).unwrap_or(USUAL_PADDING_POINTS) + size
+}
+
 /// That of the widest page, in points.
 pub fn page_width(body: Node) -> f32 {
     const LETTER_PAPER_POINTS: f32 = 612.0;

@@ -4,6 +4,7 @@ use roxmltree::Node;
 
 use super::{
     attribute, child, name,
+    room::{points, twips},
     styles::{Styles, colour},
 };
 use crate::documents::Colour;
@@ -87,12 +88,58 @@ impl Fill {
 pub fn is_covering_frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> bool {
     let wrap = styles.paragraph_properties(paragraph).find_map(|it| attribute(child(it, "framePr")?, "wrap"));
     if !matches!(wrap, Some("none" | "through")) {
-        return false;
+        return place_of_frame(paragraph, styles).is_some_and(|own| {
+            let meets = |other: Place| {
+                let overlaps = |side: usize| {
+                    let ([start, length], [other_start, other_length]) = (own.spans[side], other.spans[side]);
+                    (start + length).min(other_start + other_length) - start.max(other_start)
+                        > THIN_POINTS as f32
+                };
+                other != own && other.anchors == own.anchors && overlaps(0) && overlaps(1)
+            };
+            let framed = paragraph.parent().into_iter().flat_map(|it| it.children());
+            let worded = framed.filter(|it| name(*it) == "p" && it.descendants().any(|it| name(it) == "t"));
+            // Text flows around this frame, but other frames do not.
+            !styles.paints(paragraph).is_empty()
+                && worded.filter_map(|it| place_of_frame(it, styles)).any(meets)
+        });
     }
     let is_behind = is_in_margin(paragraph);
     let has_picture =
         || paragraph.descendants().any(|it| Fill::of(it).is_some_and(|it| !matches!(it, Fill::Clear)));
     styles.paints(paragraph).iter().any(|it| !is_behind || it.is_dark()) || (!is_behind && has_picture())
+}
+
+/// Paragraphs with the same place share a frame.
+#[derive(PartialEq)]
+struct Place<'a> {
+    anchors: [Option<&'a str>; 2],
+    /// Its start and length in points, across the page and down it.
+    spans: [[f32; 2]; 2],
+}
+
+/// Nothing, unless it is framed at a fixed height on its page.
+fn place_of_frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Option<Place<'a>> {
+    let frame = styles.paragraph_properties(paragraph).find_map(|it| child(it, "framePr"))?;
+    let anchors = ["hAnchor", "vAnchor"].map(|it| attribute(frame, it));
+    let length = |key, least: f32| twips(frame, key).unwrap_or(0.0).max(least);
+    let spans = [[twips(frame, "x")?, length("w", 36.0)], [twips(frame, "y")?, length("h", 12.0)]];
+    (anchors[1] != Some("text")).then_some(Place { anchors, spans })
+}
+
+/// The area in square points of what shows something that is not read: a picture, a chart, a diagram or an embedded file.
+pub fn unread_area(part: Node) -> Option<f32> {
+    let is_unread = |it: Node| ["blip", "chart", "imagedata", "relIds"].contains(&name(it));
+    let sides = match name(part) {
+        "anchor" | "inline" => {
+            ["cx", "cy"].map(|key| points(attribute(child(part, "extent")?, key)?, UNITS_PER_POINT as f32))
+        }
+        old if OLD_SHAPES.contains(&old) || old == "group" => ["width:", "height:"].map(|key| {
+            points(attribute(part, "style")?.split(';').find_map(|it| it.trim().strip_prefix(key))?, f32::NAN)
+        }),
+        _ => return None,
+    };
+    part.descendants().any(is_unread).then_some(sides[0]? * sides[1]?)
 }
 
 fn is_in_margin(node: Node) -> bool {

@@ -1,6 +1,6 @@
 //! What a run's own properties and its styles make of its text.
 
-use std::{collections::HashMap, iter};
+use std::{cmp::Ordering, collections::HashMap, iter};
 
 use roxmltree::Node;
 
@@ -16,7 +16,7 @@ use crate::{documents::Colour, source::markup::Font};
 /// Ends a circle of styles that are based on each other.
 const MOST_ANCESTORS: usize = 32;
 /// Nobody reads smaller type.
-const LEAST_POINTS: f32 = 1.5;
+const LEAST_POINTS: f32 = 3.0;
 /// Parts of the names of fonts whose letters are all of one width, and that width in shares of the size.
 const TYPEWRITERS: [&str; 4] = ["courier", "consol", "mono", "typewriter"];
 const TYPEWRITER_WIDTH: f32 = 0.6;
@@ -141,6 +141,24 @@ impl<'a, 'i> Styles<'a, 'i> {
         let size = size(&properties) * effects::scale(&properties);
         let gap = properties.iter().find_map(|it| twips(child(*it, "spacing")?, "val")).unwrap_or(0.0);
         text.chars().map(|it| gap + size * if is_typed { TYPEWRITER_WIDTH } else { letter_width(it) }).sum()
+    }
+
+    /// Whether it is marked as hidden, which unlike white or tiny text takes no room.
+    pub fn is_vanished(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> bool {
+        self.run_properties(run, paragraph).iter().find_map(|it| child(*it, "vanish")).is_some_and(is_on)
+    }
+
+    /// Whether a run stands above its line, on it or below it.
+    pub fn height(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> Ordering {
+        let properties = self.run_properties(run, paragraph);
+        let find = |wanted: &str| properties.iter().find_map(|it| value(*it, wanted));
+        let shift = find("position").and_then(|it| points(it, 2.0)).unwrap_or(0.0);
+        match find("vertAlign") {
+            Some("superscript") => Ordering::Greater,
+            Some("subscript") => Ordering::Less,
+            _ if shift.abs() >= 0.25 * size(&properties) => shift.total_cmp(&0.0),
+            _ => Ordering::Equal,
+        }
     }
 
     /// The look of a run's text, and its font.

@@ -1,0 +1,141 @@
+//! What a Word file shows is stored, named or refused, and its numbers stay as they are.
+
+use tidemark_import::documents::{Document, Fault, Leniency, read};
+
+use crate::word_files::{docx, paragraph, run};
+
+fn document(runs: &str, others: &[(&str, &str)]) -> Result<Document, Fault> {
+    read(docx(&format!("<w:p>{runs}</w:p>"), others), Leniency::default())
+}
+
+fn text(runs: &[String]) -> String {
+    document(&runs.concat(), &[]).unwrap().text
+}
+
+fn field(properties: &str, code: &str, data: &str) -> String {
+    let part = |inner: &str| format!("<w:r><w:rPr>{properties}</w:rPr>{inner}</w:r>");
+    part(&format!(r#"<w:fldChar w:fldCharType="begin"><w:ffData>{data}</w:ffData></w:fldChar>"#))
+        + &part(&format!("<w:instrText> {code} </w:instrText>"))
+        + &part(r#"<w:fldChar w:fldCharType="end"/>"#)
+}
+
+#[test]
+fn fields_with_no_result_are_stored_or_named() {
+    let list = r#"<w:ddList><w:result w:val="1"/><w:listEntry w:val="GRANTED"/><w:listEntry w:val="DENIED"/></w:ddList>"#;
+    for (runs, seen) in [
+        (field("", "FORMDROPDOWN", list), "DENIED"),
+        (field("<w:vanish/>", "FORMDROPDOWN", list), ""),
+        (field("", "FORMCHECKBOX", r#"<w:checkBox><w:default w:val="0"/><w:checked/></w:checkBox>"#), "☒"),
+        (
+            field(
+                "",
+                "FORMCHECKBOX",
+                r#"<w:checkBox><w:default w:val="1"/><w:checked w:val="0"/></w:checkBox>"#,
+            ),
+            "☐",
+        ),
+        (field("", r#"SYMBOL 167 \f "Times New Roman""#, ""), "§"),
+        (field("", "AUTONUM", "").repeat(2), "1.2."),
+        (r#"<w:fldSimple w:instr="SYMBOL 0xB6"/>"#.into(), "¶"),
+        (field("", "TA secret", ""), ""),
+    ] {
+        assert_eq!(text(&[run("", "Is:"), runs]), format!("Is:{seen}"));
+    }
+    let named = document(&(run("", "See") + &field("", "LISTNUM", "")), &[]).unwrap().left_out;
+    assert_eq!(named, ["what a field draws in paragraph 1"]);
+}
+
+#[test]
+fn raised_digits_and_formulas_join_no_numbers() {
+    let [raised, lowered] = ["super", "sub"].map(|it| format!(r#"<w:vertAlign w:val="{it}script"/>"#));
+    assert_eq!(text(&[run("", "§ 1983"), run(&raised, "2")]), "§ 1983²");
+    assert_eq!(text(&[run("", "$5,000"), run(r#"<w:position w:val="8"/>"#, "3")]), "$5,000³");
+    assert_eq!(text(&[run("", "33"), run(&raised, "1"), run("", "/"), run(&lowered, "3")]), "33 1/3");
+    assert_eq!(text(&[run("", "5"), run(&raised, "th"), run("", " H"), run(&lowered, "2")]), "5th H2");
+    let third = format!("<oMath><f><num>{}</num><den>{}</den></f></oMath>", run("", "1"), run("", "3"));
+    assert_eq!(text(&[run("", "33"), third, run("", "7")]), "33 1/3 7");
+}
+
+#[test]
+fn labels_are_spelled_out_and_may_stand_alone() {
+    let label = |format: &str, start: u32, mark: &str| {
+        let numbering = format!(
+            r#"<w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="{start}"/><w:numFmt w:val="{format}"/>
+            <w:lvlText w:val="Count %1"/></w:lvl></w:abstractNum><w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num>"#
+        );
+        let heading =
+            paragraph(&format!(r#"<w:numPr><w:numId w:val="1"/></w:numPr><w:rPr>{mark}</w:rPr>"#), "");
+        read(docx(&heading, &[("numbering", &numbering)]), Leniency::default()).map(|it| it.text)
+    };
+    for (format, start, seen) in [
+        ("upperRoman", 4, "IV"),
+        ("cardinalText", 121, "One hundred twenty-one"),
+        ("ordinalText", 1, "First"),
+        ("ordinalText", 12, "Twelfth"),
+        ("ordinalText", 19, "Nineteenth"),
+        ("ordinalText", 40, "Fortieth"),
+        ("ordinal", 12, "12th"),
+        ("ordinal", 22, "22nd"),
+    ] {
+        assert_eq!(label(format, start, ""), Ok(format!("Count {seen}")));
+    }
+    assert_eq!(label("decimal", 1, "<w:vanish/>"), Err(Fault::Empty));
+}
+
+#[test]
+fn notes_are_counted_as_word_counts_them() {
+    let call =
+        |own: &str, id: u32| format!(r#"<w:r><w:rPr>{own}</w:rPr><w:footnoteReference w:id="{id}"/></w:r>"#);
+    let starred = r#"<w:r><w:footnoteReference w:customMarkFollows="1" w:id="1"/><w:t>*</w:t></w:r>"#;
+    let notes = String::from_iter(
+        (1..)
+            .zip(["* One", "Two", "Three", "Four"])
+            .map(|(id, it)| format!(r#"<w:footnote w:id="{id}">{}</w:footnote>"#, paragraph("", it))),
+    );
+    let section = |own: &str| format!("<w:sectPr><w:footnotePr>{own}</w:footnotePr></w:sectPr>");
+    let body = format!(
+        "<w:p><w:pPr>{}</w:pPr>{}{starred}{}{}</w:p><w:p>{}</w:p>{}",
+        section(r#"<w:numStart w:val="7"/>"#),
+        run("", "Judges"),
+        call("", 2),
+        call(r#"<w:color w:val="FFFFFF"/>"#, 3),
+        call("", 4),
+        section(r#"<w:numRestart w:val="eachSect"/>"#),
+    );
+    let text = read(docx(&body, &[("footnotes", &notes)]), Leniency::default()).unwrap().text;
+    assert_eq!(text.replace("\n\n", "|"), "Judges*[7]|[1]|* One|[7] Two|Three|[1] Four");
+}
+
+#[test]
+fn a_large_picture_is_named_and_a_scanned_page_refuses_its_file() {
+    let with_inches = |side: u32| {
+        let picture = format!(
+            r#"<w:r><inline><extent cx="{0}" cy="{0}"/><pic><blip/></pic></inline></w:r>"#,
+            side * 914_400
+        );
+        document(&(run("", "Exhibit A") + &picture), &[]).map(|it| it.left_out.concat())
+    };
+    assert_eq!([1, 4].map(with_inches), [Ok(String::new()), Ok("the pictures of paragraph 1".into())]);
+    assert!(matches!(with_inches(7), Err(Fault::Scanned(_))));
+}
+
+#[test]
+fn black_on_navy_and_tiny_type_are_never_given() {
+    assert!(matches!(
+        document(&run(r#"<w:highlight w:val="darkBlue"/>"#, "Zebulon"), &[]),
+        Err(Fault::Covered(_))
+    ));
+    assert_eq!(text(&[run("", "Public."), run(r#"<w:sz w:val="5"/>"#, "Zebulon")]), "Public.");
+}
+
+#[test]
+fn tables_that_are_nested_too_deep_are_refused() {
+    let nested = |depth| {
+        let body = "<w:tbl><w:tr><w:tc>".repeat(depth)
+            + &paragraph("", "x")
+            + &"</w:tc></w:tr></w:tbl>".repeat(depth);
+        read(docx(&body, &[]), Leniency::default()).map(|it| it.text)
+    };
+    assert_eq!(nested(40), Ok("x".into()));
+    assert!(nested(5000).unwrap_err().to_string().contains("nested"));
+}
