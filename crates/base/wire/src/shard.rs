@@ -183,6 +183,7 @@ calls! {
     438 Search: EachPasses => Vec<bool>;
     439 Search: Rerank => Vec<Option<f32>>;
     449 Bulk: ListChanges => Vec<Changed>;
+    467 Bulk: SampleFields => Vec<String>;
 }
 
 // Sent bare.

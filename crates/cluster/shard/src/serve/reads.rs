@@ -9,7 +9,7 @@ use tidemark_wire::Call;
 use tidemark_wire::shard::{
     AnyPasses, Count, CountWithheld, Describe, EachPasses, ExportPuts, Fetch, Gather, GatherHits, Gathered,
     GetDocument, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListChanges, ListDoubts,
-    ListGroups, ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages, Rerank,
+    ListGroups, ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages, Rerank, SampleFields,
 };
 
 use super::batches::{Job, Routes};
@@ -112,6 +112,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Search,
         |call| call.view,
         |call, job| job.read(|store| store.each_passes(call.view, &call.entries, job.stop)),
+    );
+    routes.add::<SampleFields>(
+        Search,
+        |call| call.view,
+        |call, job| job.read(|store| store.sample_fields(call, job.stop)),
     );
     routes.add::<HoldCosts>(
         Search,

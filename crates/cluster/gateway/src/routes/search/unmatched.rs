@@ -14,9 +14,10 @@ use std::{
 };
 
 use tidemark_api::{Hit, Warning, WarningCode};
-use tidemark_core::{Condition, Filter, Scalar, View, spelling};
+use tidemark_core::{Condition, Filter, Level, Scalar, View, spelling};
 use tidemark_wire::shard::{
-    AnyPasses, Count, EachPasses, FacetWanted, Fetch, GapsWanted, PageWanted, Selection, ShardCall,
+    AnyPasses, Count, EachPasses, FacetWanted, Fetch, GapsWanted, PageWanted, SampleFields, Selection,
+    ShardCall,
 };
 use tokio::time::{Instant, timeout};
 
@@ -33,6 +34,8 @@ const EXAMPLES: usize = 3;
 const SAMPLE_BYTES: u32 = 16 << 10;
 /// A warning quotes up to [`FIELD_NAMES`] names, from this many filings.
 const SAMPLE_FILINGS: u32 = 16;
+/// The commonest values are those of this many filings.
+const COUNTED_FILINGS: u16 = 128;
 const FIELD_NAMES: usize = 12;
 /// A field with this many values in those filings may have millions in all, as a docket does. Counting them would take
 /// far longer than the search did, so the sample's own are quoted.
@@ -239,6 +242,9 @@ impl Attempt<'_> {
 
     /// Some values that the field has in filings that pass `filter`, the commonest first. None only if it has none.
     async fn common_values(&self, view: View, field: &str, filter: Filter) -> Result<Vec<String>, Failure> {
+        if self.can_sample() {
+            return self.sampled_values(view, field, filter).await;
+        }
         let facets = vec![FacetWanted { field: field.into(), from: String::new() }];
         let count = Count { facets, ..count(view, Arc::new(filter)) };
         let reply = self.first_reply(&count, |reply| !reply.facets[0].values.is_empty()).await?;
@@ -247,8 +253,52 @@ impl Attempt<'_> {
         Ok(values.into_iter().map(|(value, _)| value).collect())
     }
 
+    /// Before level 8 a shard can only count, which goes through all its filings.
+    fn can_sample(&self) -> bool {
+        Level::in_force() >= Level::L8
+    }
+
+    /// The fields of the first filings that pass, in one partition that has any.
+    async fn sample(&self, view: View, filter: Filter, most: u16) -> Result<Vec<String>, Failure> {
+        let reply = self.first_reply(&SampleFields { view, filter, most }, |reply| !reply.is_empty()).await?;
+        Ok(reply.unwrap_or_default())
+    }
+
+    async fn sampled_values(
+        &self,
+        view: View,
+        field: &str,
+        mut filter: Filter,
+    ) -> Result<Vec<String>, Failure> {
+        if filter.0.is_empty() {
+            filter.0.push((field.into(), Condition::Exists));
+        }
+        let mut counts = BTreeMap::<_, usize>::new();
+        for fields in self.sample(view, filter, COUNTED_FILINGS).await? {
+            let values = Filter::read_fields(&fields).get(field).map(Scalar::all_of).unwrap_or_default();
+            for value in BTreeSet::from_iter(values.iter().map(Scalar::spelled)) {
+                *counts.entry(value).or_default() += 1;
+            }
+        }
+        let mut values = Vec::from_iter(counts);
+        values.sort_by_key(|&(_, filings)| std::cmp::Reverse(filings));
+        Ok(values.into_iter().map(|(value, _)| value).collect())
+    }
+
     /// The values that a few filings have, by field.
     async fn sample_fields(&self, view: View) -> Result<BTreeMap<String, BTreeSet<String>>, Failure> {
+        let filings = match self.can_sample() {
+            true => self.sample(view, Filter::default(), SAMPLE_FILINGS as u16).await?,
+            false => self.first_by_counting(view).await?,
+        };
+        let mut sample = BTreeMap::<_, BTreeSet<_>>::new();
+        for (name, value) in filings.iter().flat_map(|fields| Filter::read_fields(fields)) {
+            sample.entry(name).or_default().extend(Scalar::all_of(&value).iter().map(Scalar::spelled));
+        }
+        Ok(sample)
+    }
+
+    async fn first_by_counting(&self, view: View) -> Result<Vec<String>, Failure> {
         let page = PageWanted {
             field: PageWanted::ORDER_OF_IDS.into(),
             is_descending: false,
@@ -258,17 +308,12 @@ impl Attempt<'_> {
         };
         let count = Count { page: Some(page), ..count(view, Arc::default()) };
         let Some(reply) = self.first_reply(&count, |reply| !reply.page.is_empty()).await? else {
-            return Ok(BTreeMap::new());
+            return Ok(Vec::new());
         };
         let keys = Vec::from_iter(reply.page.into_iter().map(|(_, key)| key));
         let filings =
             self.pin.ask_by_key(keys.into_iter(), |keys| Fetch { view, keys, snippets: None }).await?;
-        let fields = filings.iter().flatten().flat_map(|filing| Filter::read_fields(&filing.fields));
-        let mut sample = BTreeMap::<_, BTreeSet<_>>::new();
-        for (name, value) in fields {
-            sample.entry(name).or_default().extend(Scalar::all_of(&value).iter().map(Scalar::spelled));
-        }
-        Ok(sample)
+        Ok(filings.iter().flatten().map(|filing| filing.fields.to_string()).collect())
     }
 }
 
