@@ -78,9 +78,9 @@ class Staleness:
     def most_missing(self, record: Json, index: str, seals: Seals) -> int:
         own = self.model.saved[index].through(record["answer"]["stages"][index]["commit"])
         sent = self.model.sent.through(record["end"])
-        return int(
-            np.count_nonzero((sent.puts > own.deletes) & (own.puts <= seals.ever) & (own.puts < sent.puts))
-        )
+        counts_edits = index == "keyword" or record["request"].get("same_revision", False)
+        may_lack = (own.puts <= seals.ever) | counts_edits
+        return int(np.count_nonzero((sent.puts > own.deletes) & may_lack & (own.puts < sent.puts)))
 
     def of_missing(self, record: Json, states: dict[str, State], seals: Seals) -> Iterator[Verdict]:
         tolerated, stages = record["request"].get("tolerate_missing", 0), record["answer"]["stages"]
@@ -118,7 +118,9 @@ class Staleness:
         settled = {i: model.saved[i].through(model.seen[i].highest_by(known_by)) for i in INDEXES}
         sent = model.sent.through(record["end"])
         yield "sealed.missing", (sent.puts[docs] > seals.must[docs]).all(), index
-        yield "missing.only_missing", (settled[index].puts[docs] <= seals.ever[docs]).all(), index
+        held = settled[index].puts[docs]
+        may_lack_an_edit = (held < sent.puts[docs]) & (index == "keyword")
+        yield "missing.only_missing", ((held <= seals.ever[docs]) | may_lack_an_edit).all(), index
         if len(entries) < MISSING_PAGE:
             own = model.received[index].through(record["end"])
             elsewhere = np.maximum.reduce([settled[other].puts for other in INDEXES if other != index])

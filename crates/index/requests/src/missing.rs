@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DirectiveKind, DocKey, Index, PerIndex, Timestamp, View, Waiver};
+use tidemark_core::{DirectiveKind, DocKey, Index, PerIndex, Since, Timestamp, View, Waiver};
 
 /// Asks, as a part of another request, for the oldest documents that each index lacks and no waiver covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -12,6 +12,8 @@ pub struct GapsWanted {
     pub tolerated: u8,
     /// Only a refusal needs the ids.
     pub with_ids: bool,
+    /// The indexes that also lack a document by a higher revision in another, unless their writers send watermarks.
+    pub with_edits: Since<8, PerIndex<bool>>,
 }
 
 /// For each index, oldest first. Of documents with one time, any may be listed.
@@ -32,6 +34,8 @@ pub struct Missing {
     pub waiver: Option<Waiver>,
     pub after: Option<(Timestamp, DocKey)>,
     pub limit: u32,
+    /// As in [`GapsWanted`].
+    pub with_edits: Since<8, bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

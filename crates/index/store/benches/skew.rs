@@ -88,8 +88,14 @@ fn many_missing(missing: u32) {
             assert!(!reply.gaps.token.is_empty());
         });
         let page = median(|run| {
-            let request =
-                Missing { view: view(run), index: Index::Token, waiver: None, after: None, limit: 1000 };
+            let request = Missing {
+                view: view(run),
+                index: Index::Token,
+                waiver: None,
+                after: None,
+                limit: 1000,
+                with_edits: Default::default(),
+            };
             assert_eq!(store.missing(&request).unwrap().len(), 1000);
         });
         println!(

@@ -322,6 +322,7 @@ impl Plan {
             seals: resume.map(|place| place.view.seals).unwrap_or_default(),
             max_staleness_ms: request.max_staleness_ms,
             tolerate_missing,
+            same_revision,
             ..Wanted::within(timeout)
         };
         let mut snippets = (shows_snippets || passages.is_some()).then(|| as_written.unwrap_or_default());

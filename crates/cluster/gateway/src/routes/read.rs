@@ -5,7 +5,7 @@ use tidemark_api::{
     ReadRequest, ReadResponse, Session,
 };
 use tidemark_core::{
-    Commits, DocKey, Index, Timestamp,
+    Commits, DocKey, Index, Since, Timestamp,
     limits::{MAX_ID_BYTES, MAX_READ_IDS},
 };
 use tidemark_log::LogClient;
@@ -109,8 +109,9 @@ async fn missing(
     let after = query.cursor.map(|cursor| cursors.read::<(Timestamp, DocKey)>(&cursor)).transpose()?;
     let wanted = Wanted { session: query.session.unwrap_or_default().0, ..Wanted::within(READ_TIMEOUT) };
     let pages = reader.pinned(&wanted, |pin| async move {
-        let (view, waiver) = (pin.view().await?, pin.gaps_wanted().waivers[index]);
-        let call = Missing { view, index, waiver, after, limit: MISSING_PAGE as u32 + 1 };
+        let (view, gaps) = (pin.view().await?, pin.gaps_wanted());
+        let (waiver, with_edits) = (gaps.waivers[index], Since(gaps.with_edits.0[index]));
+        let call = Missing { view, index, waiver, after, limit: MISSING_PAGE as u32 + 1, with_edits };
         Ok((pin.at, pin.ask_all(&call).await?, waiver.map(|waiver| waiver.through)))
     });
     let (at, pages, waived_through) = pages.await?;

@@ -135,10 +135,11 @@ impl Judge<'_> {
             )
         } else if let Some(gap) = gap.filter(|gap| trails(gap.since)) {
             format!(
-                "it lacks {}, which another index has had since {}. Deliver it to the {index} index, \
+                "it lacks {}{}, which another index has had since {}. Deliver it to the {index} index, \
                  seal it, or have an admin waive it with `tidemark staleness waive`. Meanwhile a search can set \
                  `tolerate_missing` (up to {MAX_TOLERATED_MISSING}); GET /v1/indexes/{index}/missing lists all that it lacks",
                 gap.id.as_ref().map_or("a document".into(), |id| format!("the document {id:?}")),
+                if stamp.source_time.is_none() { " or an edit of it" } else { "" },
                 gap.since
             )
         } else if self.is_named[index] {

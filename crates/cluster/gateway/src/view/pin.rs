@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, Commits, DocKey, Index, Level, Partitioning, SlotRange, Stake, View};
+use tidemark_core::{
+    Commit, Commits, DocKey, Index, Level, Partitioning, PerIndex, Since, SlotRange, Stake, View,
+};
 use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
@@ -147,7 +149,10 @@ impl<'a> Pin<'a> {
     pub fn gaps_wanted(&self) -> GapsWanted {
         let waivers =
             self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.waivers).unwrap_or_default();
-        GapsWanted { waivers, tolerated: self.wanted.tolerate_missing, with_ids: false }
+        // An edit may need no new vectors, but a text that is behind its vectors is always stale.
+        let with_edits =
+            Since(PerIndex::from_fn(|index| index == Index::Keyword || self.wanted.same_revision));
+        GapsWanted { waivers, tolerated: self.wanted.tolerate_missing, with_ids: false, with_edits }
     }
 
     /// Whether no other request shares this one's wave.

@@ -24,6 +24,8 @@ pub struct Wanted {
     pub rules: Option<Level>,
     pub max_staleness_ms: Option<u64>,
     pub tolerate_missing: u8,
+    /// It leaves out the filings whose revisions differ, so vectors that lack an edit can change its answer.
+    pub same_revision: bool,
     /// Whether to ask again when a shard is overloaded.
     pub waits_out_overload: bool,
     pub arrived: Instant,
@@ -41,6 +43,7 @@ impl Wanted {
             rules: None,
             max_staleness_ms: None,
             tolerate_missing: 0,
+            same_revision: false,
             waits_out_overload: false,
             arrived,
             deadline,

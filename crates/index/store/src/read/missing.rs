@@ -47,7 +47,8 @@ impl Scoped<'_> {
             let from = Timestamp(request.after.map_or(0, |after| after.0.0.max(0)));
             let limit = request.limit as usize;
             let mut page = BTreeMap::new();
-            let wanted = reader.missing_from(request.index, Lack::AnyRevision, stop);
+            let wanted =
+                reader.missing_from(request.index, reader.lack(request.index, request.with_edits.0), stop);
             self.documents.gaps.visit(&wanted, from, |since, ordinal| {
                 let is_walled = reader.is_document_walled(ordinal);
                 let document = self.documents.table.lock(ordinal);

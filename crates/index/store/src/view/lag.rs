@@ -55,6 +55,12 @@ impl RecentViews {
 }
 
 impl Reader<'_> {
+    /// A watermark says how far an index's writers are. Without one, only the other indexes' revisions show an edit that it lacks.
+    pub fn lack(&self, index: Index, with_edits: bool) -> Lack {
+        let has_watermark = self.stamps()[index].source_time.is_some();
+        if with_edits && !has_watermark { Lack::NewestRevision } else { Lack::AnyRevision }
+    }
+
     pub fn missing_from<'a>(&'a self, lacking: Index, lack: Lack, stop: &'a dyn Fn() -> bool) -> Wanted<'a> {
         let times = self.stamps().map(|stamp| stamp.time);
         Wanted { table: &self.documents.table, view: self.view, times, lacking, lack, stop }
@@ -63,7 +69,7 @@ impl Reader<'_> {
     pub fn oldest_gaps(&self, wanted: GapsWanted, stop: &dyn Fn() -> bool) -> Result<OldestGaps, Halt> {
         let count = usize::from(wanted.tolerated) + 1;
         let find = |index| {
-            let missing = self.missing_from(index, Lack::AnyRevision, stop);
+            let missing = self.missing_from(index, self.lack(index, wanted.with_edits.0[index]), stop);
             self.find_oldest(&missing, wanted.waivers[index], count)
         };
         let question = (self.view, GapsWanted { with_ids: false, ..wanted });

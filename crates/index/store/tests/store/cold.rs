@@ -152,7 +152,14 @@ fn a_delete_after_a_waiver_ends_it_though_the_documents_other_index_lags_for_lon
         compact(&store);
     }
     history.feed(&store);
-    let request = Missing { view: history.view(), index: Index::Keyword, waiver, after: None, limit: 9 };
+    let request = Missing {
+        view: history.view(),
+        index: Index::Keyword,
+        waiver,
+        after: None,
+        limit: 9,
+        with_edits: Default::default(),
+    };
     assert!(!store.missing(&request).unwrap()[0].is_waived);
 }
 

@@ -25,7 +25,19 @@ fn reads_that_go_through_documents_can_be_stopped() {
     }
     .into();
     let errors = [
-        store.try_missing(&Missing { view, index, waiver: None, after: None, limit: 10 }, stop).err(),
+        store
+            .try_missing(
+                &Missing {
+                    view,
+                    index,
+                    waiver: None,
+                    after: None,
+                    limit: 10,
+                    with_edits: Default::default(),
+                },
+                stop,
+            )
+            .err(),
         store.read(&Read { index, at, text_at, seals, keys: keys() }, stop).err(),
         store.hold_costs(&HoldCosts { holds }, stop).err(),
         store.describe(&Describe { view, keys: keys(), roles }, stop).err(),

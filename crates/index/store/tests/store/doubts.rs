@@ -124,7 +124,14 @@ fn a_revision_above_a_doubt_is_missing_from_the_indexes_that_have_only_doubted_o
     history.feed(&store);
     assert!(!finds(&store, history.view(), FILING));
     let since = PerIndex::from_fn(|index| {
-        let request = Missing { view: history.view(), index, waiver: None, after: None, limit: 1 };
+        let request = Missing {
+            view: history.view(),
+            index,
+            waiver: None,
+            after: None,
+            limit: 1,
+            with_edits: Default::default(),
+        };
         store.missing(&request).unwrap().pop().map(|it| it.since)
     });
     assert_eq!(since, PerIndex { keyword: None, dense: Some(edited.time), token: Some(edited.time) });
@@ -235,7 +242,9 @@ pub fn later(history: &mut History, index: Index, op: Op) -> Timestamp {
 
 /// Since when each document is missing, and whether it is waived.
 pub fn missing(store: &Store, view: View, index: Index, waiver: Option<Waiver>) -> Vec<(Timestamp, bool)> {
-    let found = store.missing(&Missing { view, index, waiver, after: None, limit: 10 }).unwrap();
+    let found = store
+        .missing(&Missing { view, index, waiver, after: None, limit: 10, with_edits: Default::default() })
+        .unwrap();
     found.iter().map(|it| (it.since, it.is_waived)).collect()
 }
 

@@ -8,7 +8,14 @@ use tidemark_store::Store;
 use crate::history::{History, Op, compact, key, open, put, restart};
 
 fn missing_from_token(store: &Store, view: View) -> Timestamp {
-    let request = Missing { view, index: Index::Token, waiver: None, after: None, limit: 10 };
+    let request = Missing {
+        view,
+        index: Index::Token,
+        waiver: None,
+        after: None,
+        limit: 10,
+        with_edits: Default::default(),
+    };
     let [missing] = &store.missing(&request).unwrap()[..] else { panic!("one document is missing") };
     missing.since
 }
@@ -21,7 +28,14 @@ fn edit(history: &mut History, revision: u64) -> Timestamp {
 }
 
 fn is_waived(store: &Store, view: View, waiver: Waiver) -> bool {
-    let request = Missing { view, index: Index::Token, waiver: Some(waiver), after: None, limit: 10 };
+    let request = Missing {
+        view,
+        index: Index::Token,
+        waiver: Some(waiver),
+        after: None,
+        limit: 10,
+        with_edits: Default::default(),
+    };
     store.missing(&request).unwrap()[0].is_waived
 }
 
@@ -276,8 +290,14 @@ fn a_put_that_is_handed_over_is_missing_since_its_first_unsealed_revision_came()
 
         for (revision, came) in (1..).zip(came) {
             kept.feed(&behind);
-            let request =
-                Missing { view: kept.view(), index: Index::Dense, waiver: None, after: None, limit: 1 };
+            let request = Missing {
+                view: kept.view(),
+                index: Index::Dense,
+                waiver: None,
+                after: None,
+                limit: 1,
+                with_edits: Default::default(),
+            };
             assert_eq!(behind.missing(&request).unwrap()[0].since, came, "{revisions_kept} {revision}");
             kept.commit(Index::Dense, [Op::Delete(0, revision)]);
         }

@@ -195,18 +195,21 @@ impl Model {
         shown < self.unsealed_above(view, document, 0).values().flatten().count()
     }
 
-    fn missing(&self, view: View, index: Index) -> Vec<MissingDocument> {
+    fn missing(&self, view: View, index: Index, with_edits: bool) -> Vec<MissingDocument> {
         let missing = |document| {
             let has = self.unsealed(view, document);
             let doubted = self.doubts(view, document).iter().map(|it| it.through.0).max();
             let doubted = doubted.filter(|_| self.unsealed_above(view, document, 0)[index].is_some());
             let removed = self.at(view, index).highest_removed(document).map(|it| it.revision.0);
             let cut = self.sealed(view, document).max(doubted.or(removed).unwrap_or(0));
+            let own = has[index].map(|held| held.revision);
+            let cut = own.unwrap_or(cut);
             let since = |holder| {
-                let held: &Held = has[holder]?;
+                let held: &Held =
+                    has[holder].filter(|it| own.is_none_or(|own| with_edits && it.revision > own))?;
                 Some(held.arrivals.iter().find(|arrival| arrival.0 > cut || arrival.0 == held.revision)?.1)
             };
-            let since = Index::ALL.into_iter().filter_map(since).min().filter(|_| has[index].is_none())?;
+            let since = Index::ALL.into_iter().filter_map(since).min()?;
             Some(MissingDocument { since, key: key(document), id: id(document), is_waived: false })
         };
         let mut all: Vec<_> = (0..self.documents).filter_map(missing).collect();
@@ -276,7 +279,7 @@ impl Model {
         });
 
         for (index, gaps) in gathered.gaps.iter() {
-            let oldest = self.missing(view, index).into_iter().take(1).map(|gap| gap.since);
+            let oldest = self.missing(view, index, false).into_iter().take(1).map(|gap| gap.since);
             assert!(gaps.iter().map(|gap| gap.since).eq(oldest));
         }
     }
@@ -363,14 +366,29 @@ impl Model {
     }
 
     pub fn check_missing(&self, store: &Store, view: View, index: Index, limit: u32) {
+        [false, true]
+            .into_iter()
+            .for_each(|with_edits| self.check_lacks(store, view, index, limit, with_edits));
+    }
+
+    fn check_lacks(&self, store: &Store, view: View, index: Index, limit: u32, with_edits: bool) {
         let mut found: Vec<MissingDocument> = Vec::new();
         loop {
             let after = found.last().map(|last| (last.since, last.key));
-            let page = store.missing(&Missing { view, index, waiver: None, after, limit }).unwrap();
+            let page = store
+                .missing(&Missing {
+                    view,
+                    index,
+                    waiver: None,
+                    after,
+                    limit,
+                    with_edits: tidemark_core::Since(with_edits),
+                })
+                .unwrap();
             let is_last = page.len() < limit as usize;
             found.extend(page);
             if is_last {
-                return assert_eq!(found, self.missing(view, index));
+                return assert_eq!(found, self.missing(view, index, with_edits));
             }
         }
     }

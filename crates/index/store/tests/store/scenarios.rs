@@ -112,7 +112,12 @@ fn a_waiver_covers_what_was_missing_but_not_what_a_later_put_or_delete_makes_so(
     let waiver = Some(Waiver { through, granted_at: history.view().at });
     let oldest = |history: &mut History, tolerated| {
         history.feed(&store);
-        let gaps = GapsWanted { waivers: PerIndex::from_fn(|_| waiver), tolerated, with_ids: true };
+        let gaps = GapsWanted {
+            waivers: PerIndex::from_fn(|_| waiver),
+            tolerated,
+            with_ids: true,
+            ..GapsWanted::default()
+        };
         let reply = store.get_document(&GetDocument { view: history.view(), key: None, gaps }).unwrap();
         Vec::from_iter(reply.gaps.token.into_iter().map(|gap| String::from(gap.id.unwrap())))
     };
@@ -135,7 +140,14 @@ fn a_waiver_outlasts_a_copy_of_a_delete_from_before_it() {
     let waiver = Some(Waiver { through, granted_at: history.view().at });
     history.commit(Index::Token, [Op::Delete(0, 1)]);
     history.feed(&store);
-    let request = Missing { view: history.view(), index: Index::Token, waiver, after: None, limit: 9 };
+    let request = Missing {
+        view: history.view(),
+        index: Index::Token,
+        waiver,
+        after: None,
+        limit: 9,
+        with_edits: Default::default(),
+    };
     assert_eq!(Vec::from_iter(store.missing(&request).unwrap().iter().map(|it| it.is_waived)), [true]);
 }
 
@@ -150,7 +162,14 @@ fn no_time_ends_a_missing_document() {
         let view = history.view();
         assert_eq!(missing_since(&Search::default().run(&store, view)).dense, Some(arrived));
         let listed = store
-            .missing(&Missing { view, index: Index::Dense, waiver: None, after: None, limit: 9 })
+            .missing(&Missing {
+                view,
+                index: Index::Dense,
+                waiver: None,
+                after: None,
+                limit: 9,
+                with_edits: Default::default(),
+            })
             .unwrap();
         assert_eq!(listed.into_iter().map(|gap| (gap.id, gap.since)).collect::<Vec<_>>(), [(id(1), arrived)]);
     }

@@ -179,3 +179,40 @@ fn a_sample_has_the_first_eligible_filings_by_key_and_looks_at_few_others() {
         store.sample_fields(&request, &|| asked.replace(asked.get() + 1) >= 4).unwrap();
     }
 }
+
+/// An open bug: see journal/gaps-for-every-cut.md.
+#[test]
+#[should_panic(expected = "Stopped")]
+fn filings_that_a_hold_lacked_and_that_are_sealed_since_are_passed_over_under_it() {
+    let mut history = History::new();
+    history.commit(Index::Token, []);
+    history.commit(Index::Keyword, each(|it| put(it, 1)));
+    history.commit(Index::Dense, each(|it| put(it, 1)));
+    let held = history.newest();
+    history.hold(held);
+    commit(&mut history, Index::Token, each(|it| put(it, 1)));
+    commit(&mut history, Index::Keyword, each(|it| Op::Delete(it, 1)));
+    history.expire();
+    assert_cheap(&history, &[(View { at: held, seals: history.newest() }, None, None)]);
+}
+
+/// An open bug: see journal/bugs/hold-placed-in-lag-scans-the-table.md.
+#[test]
+#[should_panic(expected = "Stopped")]
+fn the_second_of_two_holds_that_were_placed_in_one_lag_needs_no_scan_after_a_restart() {
+    let mut history = History::new();
+    history.commit_to_all(each(|it| put(it, 1)));
+    for _ in 0..2 {
+        history.commit(Index::Token, []);
+    }
+    let mut held = history.newest();
+    for token in [2, 3] {
+        history.now = history.now.plus_millis(30_000);
+        held.keyword = history.commit(Index::Keyword, []).commit;
+        held.dense = history.commit(Index::Dense, []).commit;
+        held.token = Commit(token);
+        history.hold(held);
+    }
+    history.expire();
+    assert_cheap(&history, &[(View { at: held, seals: history.newest() }, None, None)]);
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_api::{ErrorCode, HoldRequest, Op, SearchRequest};
+use tidemark_api::{ErrorCode, HoldRequest, Op, SearchRequest, WaiverRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_sim::{Client, Shape, block_on, filings};
@@ -161,4 +161,40 @@ fn load_with_steps_of(step: Duration) {
         let longest = saved.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
         assert!(longest < seconds(4), "the load stood for {longest:?}");
     });
+}
+
+#[test]
+fn an_index_with_no_watermark_is_stale_by_an_edit_that_it_lacks_if_that_can_change_the_answer() {
+    for behind in [Index::Keyword, Index::Token] {
+        block_on(async {
+            let (_cluster, client) = loaded(small()).await;
+            for index in Index::ALL.into_iter().filter(|&index| index != behind) {
+                put(&client, index).await.unwrap();
+            }
+            sleep(seconds(6)).await;
+            let limited = SearchRequest { max_staleness_ms: Some(2000), ..filings::query(0) };
+            assert_eq!(client.search(limited.clone()).await.is_ok(), behind != Index::Keyword);
+            let strict = SearchRequest { same_revision: true, ..limited };
+            let refusal = client.search(strict.clone()).await.unwrap_err();
+            assert_eq!(refusal.code(), Some(ErrorCode::TooStale));
+            assert!(refusal.to_string().contains(&filings::id(0)), "{refusal}");
+            assert_eq!(
+                client.missing(behind).await.unwrap().documents.len(),
+                usize::from(behind == Index::Keyword)
+            );
+            client.search(SearchRequest { tolerate_missing: Some(1), ..strict.clone() }).await.unwrap();
+
+            let waiver = WaiverRequest { reason: "no new content".into(), ..WaiverRequest::default() };
+            client.call(move |it| async move { it.waive(behind, waiver).await }).await.unwrap();
+            client.search(strict.clone()).await.unwrap();
+            write(&client, Index::Dense, filings::put(Index::Dense, 1, 2)).await.unwrap();
+            sleep(seconds(6)).await;
+            client.search(strict.clone()).await.expect_err("a waiver covers no later edit");
+            for index in [Index::Keyword, Index::Token] {
+                write(&client, index, filings::put(index, 1, 2)).await.unwrap();
+            }
+            sleep(seconds(1)).await;
+            client.search(strict).await.unwrap();
+        });
+    }
 }
