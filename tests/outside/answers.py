@@ -63,8 +63,11 @@ class View:
         for hit in self.answer["hits"]:
             yield from self.shown(number(hit["id"]), hit)
 
-    def search(self, news: tuple[Flags, Flags] | None = None) -> Iterator[Verdict]:
-        """With `since`, `news` has the documents that are surely new and those that may be."""
+    def search(
+        self, statistics: tuple[Flags, Flags] | None, news: tuple[Flags, Flags] | None = None
+    ) -> Iterator[Verdict]:
+        """`statistics` has the documents that surely count in BM25's and those that may, from level 8 on.
+        With `since`, `news` has the documents that are surely new and those that may be."""
         yield from self.page()
         pool, request, docs = self.pool, self.request, np.arange(len(self.lowest))
         places = {index: pool.place(docs, state.versions) for index, state in self.states.items()}
@@ -78,8 +81,20 @@ class View:
         present = wanted & (self.lowest > self.deleted)
         sure = present & (self.lowest > self.seals.may)
         possible = present & (self.lowest > self.seals.must) & ~self.seals.ruled
+        may_have_moved, has_moved = walled.all_moves(
+            pool, self.seals.model, self.record, self.states["keyword"]
+        )
+        if statistics:
+            sure &= ~may_have_moved
+            for hit in self.answer["hits"] if walled.is_walled(self.record) else ():
+                yield "walls.moved", not has_moved[number(hit["id"])], hit
         if "text" in request:
-            scores = self.texts.bm25(meaning, places["keyword"][self.held["keyword"] > 0])[places["keyword"]]
+            surely, possibly = statistics or (self.held["keyword"] > 0,) * 2
+            texts = places["keyword"]
+            least, most = (
+                it[texts] for it in self.texts.bm25(meaning, texts[surely], texts[possibly & ~surely])
+            )
+            scores, errors = (least + most) / 2, (most - least) / 2 + most * BM25_ERROR
         counted = scores > 0 if "text" in request else wanted
         surely_new, possibly_new = news or (counted, counted)
         matches = Matches(
@@ -109,8 +124,11 @@ class View:
                 error = abs(best.sum() - (hit["scores"]["token"] or 0))
                 yield "commit.token", error <= TOKEN_ERROR * len(best), (hit, best.sum())
         if "text" in request:
-            yield from self.stage("keyword", scores, scores * BM25_ERROR, sure & (scores > 0))
-            yield from self.left_out(np.where(matching & (self.held["keyword"] > 0), scores, 0))
+            yield from self.stage("keyword", scores, errors, sure & (scores > 0))
+            is_held = matching & (self.held["keyword"] > 0)
+            yield from self.left_out(
+                np.where(is_held & ~may_have_moved, least, 0), np.where(is_held, most, 0)
+            )
         if "vector" in request:
             scores = (pool.vectors @ unpacked(request["vector"], DENSE_DIMS)[0])[places["dense"]]
             yield from self.stage("dense", scores, np.full(len(scores), DENSE_ERROR), sure)
@@ -157,11 +175,11 @@ class View:
             kind = "walled" if walled.is_walled(self.record) else "filtered" if is_narrowed else "plain"
             yield f"recall.{kind}", True, recall
 
-    def left_out(self, scores: Scores) -> Iterator[Verdict]:
+    def left_out(self, least: Scores, most: Scores) -> Iterator[Verdict]:
         """Counts the sure keyword candidates that one index alone holds back."""
         room = self.request["candidates"]
-        floor = np.partition(scores, -room - 1)[-room - 1] * (1 + 2 * BM25_ERROR)
-        best = np.flatnonzero((scores > floor) & self.seals.surely_public(self.states["keyword"]))
+        floor = np.partition(most, -room - 1)[-room - 1] * (1 + 2 * BM25_ERROR)
+        best = np.flatnonzero((least > floor) & self.seals.surely_public(self.states["keyword"]))
         for index, other in (("token", "dense"), ("dense", "token")):
             own, newest = self.held[index][best], self.held["keyword"][best]
             if walled.is_walled(self.record):

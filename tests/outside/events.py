@@ -23,6 +23,8 @@ ACROSS_AN_UPGRADE = {"citable.hits": "upgrade.receipt", "since.complete": "upgra
 SEARCHES = ("search", "page", "since")
 # A search has 2 s, and a gateway gives up once its next attempt, up to 0.64 s on, would be too late.
 OUT_OF_TIME_SECONDS = 1.3
+# From this level on, hidden filings don't count in BM25's statistics, and a wall tests where a filing is now.
+HIDING_LEVEL = 8
 
 
 class Events:
@@ -66,6 +68,14 @@ class Events:
                         yield "upgrade.answered_late", search["n"] in calm["answered_again"], search
                     else:
                         yield "upgrade.answered", False, search
+
+    def hides_from_scores(self, *records: Json) -> set[bool]:
+        """Whether these were answered at level 8 or later. It has both values if that may differ."""
+        start, end = min(it["start"] for it in records), max(it["end"] for it in records)
+        for it in self.upgrades:
+            if it["levels"][0] < HIDING_LEVEL and start < it["end"]:
+                return {False} if end < it["start"] else {False, True}
+        return {True}
 
     def ends_cursor(self, previous: Json, record: Json) -> bool:
         """Whether the rules may have changed between a list's pages."""

@@ -18,7 +18,8 @@ import repeats
 import walled
 import withheld
 from answers import View
-from corpus import INDEXES, Flags, Json, Pool
+from corpus import INDEXES, Flags, Json, Pool, number, version_of
+from counted import counted
 from erased import Erasures
 from events import Events
 from history import load
@@ -123,7 +124,10 @@ class Judge:
             yield from self.holds(record)
         elif kind == "receipt":
             yield from repeats.receipt(
-                self.numbered[record["cites"]], record, Seals(self.withholdings, record)
+                self.numbered[record["cites"]],
+                record,
+                Seals(self.withholdings, record),
+                partial(self.moves, record),
             )
         elif reported(record):
             seals = Seals(self.withholdings, record)
@@ -145,7 +149,10 @@ class Judge:
         if "spread_after" in record:
             yield from self.erasures.spread(record, seals)
         if "repeats" in record:
-            yield from repeats.repeat(self.numbered[record["repeats"]], record, seals)
+            first = self.numbered[record["repeats"]]
+            if "text" not in record["request"] or len(self.events.hides_from_scores(first, record)) == 1:
+                both = record | {"start": first["start"]}
+                yield from repeats.repeat(first, record, seals, partial(self.moves, both))
         if record["kind"] == "page" and ("sort" in record["request"] or not record["answer"]["cursor"]):
             pages = self.pages(record)
             yield from repeats.paging(
@@ -153,6 +160,13 @@ class Judge:
             )
         if "at" in record["request"]:
             yield "repeatable.hold" if "hold" in record else "repeatable.retention", True, None
+
+    def moves(self, record: Json, hit: Json) -> tuple[bool, bool]:
+        """Whether a hit may have moved behind the caller's wall, and whether it must be hidden for that."""
+        if not walled.is_walled(record):
+            return False, False
+        may, must = walled.moves(self.texts.pool, self.model, record, number(hit["id"]), version_of(hit))
+        return may, must and self.events.hides_from_scores(record) == {True}
 
     def pages(self, last: Json) -> list[Json]:
         pages = [last]
@@ -188,15 +202,18 @@ class Judge:
         """The verdicts under the first state that explains the answer, or else under the nearest."""
         nearest: list[Verdict] = []
         fewest = math.inf
-        for states in self.model.states({i: stage["commit"] for i, stage in reported(record).items()}):
-            verdicts = list(self.under(states, record, seals))
+        possible = self.model.states({i: stage["commit"] for i, stage in reported(record).items()})
+        for states, hides in (
+            (it, hides) for it in possible for hides in self.events.hides_from_scores(record)
+        ):
+            verdicts = list(self.under(states, hides, record, seals))
             if (failed := sum(not passed for _, passed, _ in verdicts)) < fewest:
                 nearest, fewest = verdicts, failed
             if not failed:
                 break
         return nearest
 
-    def under(self, states: dict[str, State], record: Json, seals: Seals) -> Iterator[Verdict]:
+    def under(self, states: dict[str, State], hides: bool, record: Json, seals: Seals) -> Iterator[Verdict]:
         kind = record["kind"]
         if kind == "read":
             may_be_walled = partial(walled.may_hide, self.texts.pool, self.model, record)
@@ -205,7 +222,11 @@ class Judge:
             return
         view = View(self.texts, record, states, seals)
         if kind in ("search", "link"):
-            yield from view.search(self.news(record, states) if kind == "link" else None)
+            made_after = self.made_after["keyword", reported(record)["keyword"]["commit"]]
+            texts = counted(self.texts.pool, self.withholdings, record, states["keyword"], made_after)
+            yield from view.search(
+                texts if hides else None, self.news(record, states) if kind == "link" else None
+            )
         else:
             yield from view.get() if kind == "get" else view.page()
         yield from self.staleness.of_missing(record, states, seals)

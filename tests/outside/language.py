@@ -78,18 +78,25 @@ class Texts:
             return Meaning(terms, self.near(terms[0], terms[1], [1, 2]))
         return Meaning(terms)
 
-    def bm25(self, meaning: Meaning, held: Numbers) -> Scores:
-        """Each text's score. `held` has the place in the pool of each document that the index holds."""
-        copies = np.bincount(held, minlength=self.pool.size)
+    def bm25(self, meaning: Meaning, sure: Numbers, unsure: Numbers) -> tuple[Scores, Scores]:
+        """Each text's least and greatest score. The arguments have the place in the pool of each document
+        that surely counts in the statistics, and of each other one that may."""
+        copies, more = (np.bincount(places, minlength=self.pool.size) for places in (sure, unsure))
         lengths = self.pool.lengths + 1  # Each text ends with its revision's own word.
-        mean_length = copies @ lengths / len(held) if len(held) else 1
-        scores = np.zeros(self.pool.size)
+        usual = copies @ lengths / len(sure) if len(sure) else 1
+        extremes = (more * (lengths < usual), more * (lengths > usual))
+        means = [max((copies + it) @ lengths, 1) / max(len(sure) + it.sum(), 1) for it in extremes]
+        least, most = np.zeros(self.pool.size), np.zeros(self.pool.size)
         for term in meaning.terms:
             owners, tf = self.counts(term)
-            df = copies[owners].sum()
-            damping = 1.2 * (0.25 + 0.75 * lengths[owners] / mean_length)
+            df, more_with = copies[owners].sum(), more[owners].sum()
             counted = meaning.only_in[term][owners] if term in meaning.only_in else 1
-            scores[owners] += (
-                counted * math.log(1 + (len(held) - df + 0.5) / (df + 0.5)) * tf / (tf + damping)
-            )
-        return scores
+            for scores, mean_length, having, lacking in (
+                (least, means[0], df + more_with, len(sure) - df),
+                (most, means[1], df, len(sure) - df + len(unsure) - more_with),
+            ):
+                damping = 1.2 * (0.25 + 0.75 * lengths[owners] / mean_length)
+                scores[owners] += (
+                    counted * math.log(1 + (lacking + 0.5) / (having + 0.5)) * tf / (tf + damping)
+                )
+        return least, most

@@ -109,6 +109,12 @@ def keep_cited_hits(record: Json) -> None:
     record["answer"]["withheld"] = []
 
 
+def ask_after_every_move(record: Json) -> None:
+    """As if a walled search of early commits had come long after the run."""
+    if record["key"] == "wes" and record["kind"] == "search":
+        record.update(start=record["start"] + 3600, end=record["end"] + 3600)
+
+
 def cite_another_page(record: Json) -> None:
     volume, page = record["request"]["text"].split(" U.S. ")
     record["request"]["text"] = f"{volume} U.S. {int(page) % VOLUMES + 1}"
@@ -285,6 +291,7 @@ LIES: dict[str, Lie] = {
     "erased.only_sealed": in_rows(2, 10**6),
     "erased.finishes": in_answer("erasure", phase="cleaning"),
     "walls.shown": lambda record: record.update(key="wes") if record["kind"] == "search" else None,
+    "walls.moved": ask_after_every_move,
     "walls.read": lambda record: record["key"] == "wal" and record.update(key="wes"),
     "sealed.looks_unknown, behind a wall": lambda record: record["key"] == "wal" and in_rows(1, 0)(record),
     "full.found, behind a wall": lambda record: (

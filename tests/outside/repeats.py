@@ -1,12 +1,15 @@
 """Checks of an answer against an earlier one: repeats, pages and receipts."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import walled
 from corpus import Json, number, version_of
 from events import may_differ
 from model import Verdict
 from seals import Seals
+
+# Whether a hit may have moved behind the wall, and whether it surely has.
+Moves = Callable[[Json], tuple[bool, bool]]
 
 
 def maybe_sealed(hit: Json, seals: Seals) -> bool:
@@ -19,15 +22,17 @@ def comparable(*records: Json) -> list[list[Json]]:
     return [[hit | dropped for hit in record["answer"]["hits"]] for record in records]
 
 
-def repeat(first: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
-    """Hits are all the candidates, so if none of them was sealed meanwhile, no bit may differ."""
+def repeat(first: Json, record: Json, seals: Seals, moves: Moves) -> Iterator[Verdict]:
+    """Hits are all the candidates, so if none of them was hidden meanwhile, no bit may differ."""
     before, now = comparable(first, record)
-    if not any(maybe_sealed(hit, seals) for hit in before + now):
+    if not any(maybe_sealed(hit, seals) or moves(hit)[0] for hit in before + now):
         kind = "identical_approximate" if record["request"].get("exact") is False else "identical"
         yield f"repeatable.{kind}", before == now, first["n"]
     scores = {hit["id"]: hit["scores"] for hit in now}
     for hit in before:
-        yield "repeatable.less_sealed", hit["id"] in scores or maybe_sealed(hit, seals), (hit, first["n"])
+        # A filing that has come back from behind the wall may take its place.
+        may_be_gone = maybe_sealed(hit, seals) or moves(hit)[0] or any(moves(it)[0] for it in now)
+        yield "repeatable.less_sealed", hit["id"] in scores or may_be_gone, (hit, first["n"])
         if hit["id"] in scores:
             same = all(score in (None, scores[hit["id"]][stage]) for stage, score in hit["scores"].items())
             yield "repeatable.bits", same, (hit, first["n"])
@@ -48,7 +53,7 @@ def paging(whole: Json, pages: list[Json], at_first: Seals, at_last: Seals) -> I
         yield "repeatable.pages", hits == expected, whole["n"]
 
 
-def receipt(cited: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
+def receipt(cited: Json, record: Json, seals: Seals, moves: Moves) -> Iterator[Verdict]:
     answer, ranked = record["answer"], list(enumerate(cited["answer"]["hits"], 1))
     kept = [hit for rank, hit in ranked if rank not in answer["withheld"]]
     yield "citable.hits", answer["hits"] == kept, cited["n"]
@@ -61,13 +66,17 @@ def receipt(cited: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
     for rank, hit in ranked:
         doc, version, is_withheld = number(hit["id"]), version_of(hit), rank in answer["withheld"]
         rules = [it.made for it in seals.rules_over(doc, hit) if cited["start"] < it.made.acknowledged]
-        if walled.hides(record, hit):
+        may_have_moved, has_moved = moves(hit)
+        if walled.hides(record, hit) or has_moved:
             yield "walls.receipt", is_withheld, (rank, cited["n"])
-        elif is_withheld:
+        elif is_withheld and not may_have_moved:
             may_match = version < most[doc] and any(it.sent < record["end"] for it in rules)
             yield "citable.withheld", maybe_sealed(hit, seals) or may_match, (rank, cited["n"])
+        # A whole release answers the rules that came before it.
+        wholes = (it.call for it in seals.model.settlements if (it.doc, it.finding) == (doc, "whole"))
+        released = max((it.acknowledged for it in wholes if it.sent < record["end"]), default=0)
         if version < least[doc] and any(
-            cited["end"] < it.sent and it.acknowledged < record["start"] for it in rules
+            max(cited["end"], released) < it.sent and it.acknowledged < record["start"] for it in rules
         ):
             yield "withheld.cited_match", is_withheld, (rank, cited["n"])
     for hit in answer["hits"]:

@@ -7,13 +7,16 @@ Vectors count only beside their own revision's text.
 
 import random
 from collections.abc import Iterator
+from functools import lru_cache
 
 import numpy as np
-from corpus import DRAFTS, INDEXES, LAST_DRAFT, Flags, Json, Pool, number
+from corpus import DRAFTS, INDEXES, LAST_DRAFT, Flags, Json, Numbers, Pool, number
 from model import Model, State, Verdict, seconds
 from run import Run, commits, numbers
 
 HIDDEN_COURT, FIRST_YEAR = 3, 2010
+# A gateway may pin older commits than another did, while a replica that had the newer ones is replaced.
+SPREAD_SECONDS = 30
 # The first hides a few documents, and the second most.
 WALLS = {"wal": {"$not": {"court": f"c{HIDDEN_COURT}"}}, "wes": {"year": {"gte": FIRST_YEAR}}}
 
@@ -36,6 +39,35 @@ def may_be_unscored(model: Model, record: Json, states: dict[str, State]) -> Fla
             by_then = model.dated[index].through(oldest).versions
             flags |= (state.versions % DRAFTS > 0) & (state.versions > by_then)
     return flags
+
+
+def moves(pool: Pool, model: Model, record: Json, doc: int, version: int) -> tuple[bool, bool]:
+    """Whether a later text may have taken the filing behind the wall, and whether one surely has."""
+    least, most = (int(it[doc]) for it in present_texts(model, record["start"], record["end"]))
+    if not is_walled(record) or most <= version:
+        return False, False
+    later = [it for it in range(max(least, version + 1), most + 1) if it % DRAFTS <= LAST_DRAFT]
+    fails = ~passing(pool, record["key"], pool.place(doc, np.array(later)))
+    return bool(fails.any()), bool(fails.all()) and least > version
+
+
+def all_moves(pool: Pool, model: Model, record: Json, keyword: State) -> tuple[Flags, Flags]:
+    """The same for every document of a state."""
+    may, must = np.zeros((2, model.documents), bool)
+    if is_walled(record):
+        most = present_texts(model, record["start"], record["end"])[1]
+        for doc in np.flatnonzero(most > keyword.versions).tolist():
+            may[doc], must[doc] = moves(pool, model, record, doc, int(keyword.versions[doc]))
+    return may, must
+
+
+@lru_cache(maxsize=4)
+def present_texts(model: Model, start: float, end: float) -> tuple[Numbers, Numbers]:
+    """Each document's lowest and highest version at the commit that a fresh search would pin."""
+    searchable = model.readable["keyword"].highest_by(start - SPREAD_SECONDS)
+    return model.saved["keyword"].through(searchable).versions, model.received["keyword"].through(
+        end
+    ).versions
 
 
 def may_hide(pool: Pool, model: Model, record: Json, doc: int) -> bool:
