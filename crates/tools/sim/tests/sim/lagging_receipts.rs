@@ -33,12 +33,16 @@ async fn is_shown(client: &Client, receipt: &str) -> Result<bool, Failure> {
         .is_empty())
 }
 
-/// The rule matches the cited text, or only a later one. The replica that is left lacks the release, or the hit's vector.
+/// The rule matches the cited text, which may have been edited, or only a later one. The replica that is left lacks the release, or the hit's vector.
 #[tokio::test(start_paused = true)]
 async fn a_released_hit_is_not_withheld_once_only_a_lagging_replica_is_left() {
     let mut wrong = Vec::new();
-    for (docket, lagging) in [("sealed", Index::Keyword), ("open", Index::Keyword), ("sealed", Index::Dense)]
-    {
+    for (docket, is_edited, lagging) in [
+        ("sealed", false, Index::Keyword),
+        ("sealed", true, Index::Keyword),
+        ("open", true, Index::Keyword),
+        ("sealed", false, Index::Dense),
+    ] {
         let (cluster, client) = loaded(shape()).await;
         let [quick, slow] = &replicas(&cluster, 0).await[..] else { unreachable!() };
         cluster.delay_applying(slow, lagging, seconds(12));
@@ -47,7 +51,7 @@ async fn a_released_hit_is_not_withheld_once_only_a_lagging_replica_is_left() {
         put_vectors(&client, 1, 1).await;
         let receipt = cite(&client, docket).await;
         make_rule(&client).await;
-        if docket == "open" {
+        if is_edited {
             put_text(&client, NUMBER, 2, "sealed").await;
         }
         assert!(!is_shown(&client, &receipt).await.unwrap());
@@ -62,7 +66,7 @@ async fn a_released_hit_is_not_withheld_once_only_a_lagging_replica_is_left() {
         }
         answers.dedup();
         if answers != [Err(Some(ErrorCode::Unavailable)), Ok(true)] {
-            wrong.push((docket, lagging, answers));
+            wrong.push((docket, is_edited, lagging, answers));
         }
         cluster.all().iter().for_each(|node| cluster.kill(node));
     }
@@ -88,6 +92,15 @@ async fn a_receipt_with_a_hit_that_nobody_has_released_does_not_wait() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the released hit is withheld again")]
 async fn a_released_hit_whose_text_was_sent_again_is_shown_after_a_recovery() {
+    release_a_text_that_was_sent_again_and_recover(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hit_that_was_released_whole_is_shown_after_a_recovery() {
+    release_a_text_that_was_sent_again_and_recover(true).await;
+}
+
+async fn release_a_text_that_was_sent_again_and_recover(whole: bool) {
     let (cluster, client) = loaded(Shape { voters: 3, ..shape() }).await;
     put_text(&client, NUMBER, 1, "sealed").await;
     put_vectors(&client, 1, 1).await;
@@ -95,7 +108,7 @@ async fn a_released_hit_whose_text_was_sent_again_is_shown_after_a_recovery() {
     let receipt = cite(&client, "sealed").await;
     put_text(&client, NUMBER, 1, "sealed").await;
     make_rule(&client).await;
-    settle_all(&client, "public", true).await;
+    settle_all(&client, "public", whole).await;
     assert!(is_shown(&client, &receipt).await.unwrap());
 
     sleep(seconds(5)).await;

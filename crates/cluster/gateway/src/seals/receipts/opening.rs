@@ -74,6 +74,7 @@ impl Cited {
 struct Case {
     /// The hits, and then the filings that the search began from.
     cited: Vec<Cited>,
+    orders: Orders,
     stages: Stages,
     /// For each index, the time through which it has kept the commits of the receipt's history, if it may have lost any.
     kept_through: PerIndex<Option<Timestamp>>,
@@ -84,24 +85,16 @@ struct Case {
 }
 
 impl Case {
-    fn later_rules(&self, orders: &Orders, standings: &[Standing]) -> Vec<LaterRules> {
+    fn later_rules(&self, hit: &Cited, now: &Standing) -> LaterRules {
         let stage = &self.stages.keyword;
         let at = CommitStamp { commit: stage.commit, time: stage.commit_time, ..CommitStamp::default() };
-        let later = |(hit, now): (&Cited, &Standing)| {
-            orders.later_rules(hit.fields(), hit.revisions.keyword, at, &now.settled)
-        };
-        self.cited.iter().zip(standings).map(later).collect()
+        self.orders.later_rules(hit.fields(), hit.revisions.keyword, at, &now.settled)
     }
 
     /// Whether a hit is shown. Nothing, if a later view may show it. `current` is what searches show, if that has been fetched.
-    fn judge(
-        &self,
-        place: usize,
-        later: LaterRules,
-        standing: &Standing,
-        current: Option<&Fetched>,
-    ) -> Option<bool> {
+    fn judge(&self, place: usize, standing: &Standing, current: Option<&Fetched>) -> Option<bool> {
         let Cited { revisions, stamp, .. } = self.cited[place];
+        let later = self.later_rules(&self.cited[place], standing);
         let hidden = standing.sealed.max(standing.stays_withheld);
         if later == LaterRules::Unswept || revisions.values().any(|&revision| revision <= hidden) {
             return Some(false);
@@ -206,22 +199,21 @@ impl Gateway {
         let is_own = key.losses.backup().is_none();
         let own_commit = stages.keyword.commit.0.checked_sub(views.numbering().offsets.keyword);
         let highest_stamp = own_commit.filter(|_| is_own).map(|own| PutStamp::before(Commit(own)));
-        let case = Arc::new(Case { cited, stages, kept_through, is_own, highest_stamp });
+        let case = Arc::new(Case { cited, orders, stages, kept_through, is_own, highest_stamp });
 
         let filter = reader.caller.key().filter().cloned();
         let is_from_beyond = filter.is_some() && wall != reader.caller.wall_mark();
         let (judged, own_wall) = (case.clone(), filter.clone());
         let judge = move || {
-            let later = judged.later_rules(&orders, &standings);
             let verdicts = Vec::from_iter(judged.cited.iter().enumerate().map(|(place, cited)| {
                 match own_wall.as_ref().is_some_and(|filter| cited.is_walled(filter, is_from_beyond)) {
                     true => Some(false),
-                    false => judged.judge(place, later[place], &standings[place], None),
+                    false => judged.judge(place, &standings[place], None),
                 }
             }));
-            (stated(request), later, verdicts)
+            (stated(request), verdicts)
         };
-        let (mut request, later, mut verdicts) = off_thread(self.env(), wanted.deadline, judge).await?;
+        let (mut request, mut verdicts) = off_thread(self.env(), wanted.deadline, judge).await?;
         let with_verdict = |verdicts: &[Option<bool>], verdict| -> (Vec<usize>, Vec<DocKey>) {
             (0..keys.len())
                 .filter(|&place| verdicts[place] == verdict)
@@ -238,9 +230,14 @@ impl Gateway {
             }
             wanted.session = session;
             let (standings, current) = reader.pinned(&wanted, |pin| as_they_are(pin, &keys)).await?;
-            for ((place, standing), current) in unsure.into_iter().zip(standings).zip(current) {
-                verdicts[place] = case.judge(place, later[place], &standing, current.as_ref());
-            }
+            let case = case.clone();
+            let judge = move || {
+                for ((place, standing), current) in unsure.into_iter().zip(standings).zip(current) {
+                    verdicts[place] = case.judge(place, &standing, current.as_ref());
+                }
+                verdicts
+            };
+            verdicts = off_thread(self.env(), wanted.deadline, judge).await?;
         }
         if let Some(filter) = filter {
             let (places, keys) = with_verdict(&verdicts, Some(true));

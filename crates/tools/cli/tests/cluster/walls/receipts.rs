@@ -92,3 +92,21 @@ async fn a_whole_release_answers_its_own_rule_in_receipts_and_no_later_one() {
     cluster.post("/v1/receipts/withhold", json!({"filter": {"matter": "M-7"}, "through": 1})).await.unwrap();
     assert_eq!(ids(&open(&cluster, &cited).await), names([]));
 }
+
+/// An open bug. The rule finds no text to withhold, so there is nothing for an admin to release.
+#[tokio::test]
+#[should_panic(expected = "the hit is withheld for good")]
+async fn a_lifted_rule_leaves_receipts_of_a_filing_that_it_never_withheld() {
+    let settings = Settings { replicas: 1, retention_ms: 2000, ..SETTINGS };
+    let (cluster, desk) = (Cluster::start_with(settings, |_| {}).await, Desk::new());
+    let filing = |revision, matter| in_matter(matter, Filing { revision, ..Filing::ranked(0) });
+    let session = cluster.load(&[filing(1, "M-7")]).await;
+    let cited = cluster.search(json!({"session": session, "receipt": true})).await;
+    let moved = cluster.search(json!({"session": cluster.load(&[filing(2, "M-1")]).await})).await;
+    cluster.outlive(&commits(&moved)).await;
+    desk.run(&cluster, "seal --where matter=M-7 --forever --yes").await.unwrap();
+    let rules = cluster.get("/v1/seal-rules").await.unwrap();
+    desk.run(&cluster, &format!("seals lift {}", rules["rules"][0]["id"].as_str().unwrap())).await.unwrap();
+    assert_eq!(cluster.get("/v1/doubts").await.unwrap()["filings"], json!([]));
+    assert_eq!(ids(&open(&cluster, &cited).await), names([0]), "the hit is withheld for good");
+}
