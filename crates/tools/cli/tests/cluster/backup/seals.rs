@@ -266,7 +266,7 @@ async fn a_follower_needs_no_shard_after_the_log_nodes_have_restarted() {
 }
 
 #[tokio::test]
-async fn a_filing_that_matches_a_rule_and_is_sealed_already_is_restored_outside_the_statistics() {
+async fn a_filing_that_matches_a_rule_and_is_sealed_already_stays_in_the_restored_statistics() {
     let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
     let (source, target) = tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start());
     source
@@ -277,8 +277,6 @@ async fn a_filing_that_matches_a_rule_and_is_sealed_already_is_restored_outside_
     let place = Place::folder(folder.path());
     place.run("backup create", Some(&source)).await.unwrap();
     place.run(RESTORE, Some(&target)).await.unwrap();
-    // The rule could not read them in the source. It catches their restored puts.
-    source.write("keyword", deletes(1..4, 1)).await;
     let hits = async |cluster: &Cluster| {
         let search = json!({"text": "immunity", "session": settled(cluster).await});
         cluster.post("/v1/search", search).await.unwrap()["hits"].take()
