@@ -6,7 +6,7 @@ mod party;
 
 pub use given::{Fit, GivenName};
 pub use naming::Naming;
-pub(crate) use naming::{Form, Spoken};
+pub(crate) use naming::{Form, Spoken, reads_whole_names};
 pub(crate) use party::{COMPANY_ENDINGS, Kind, Party, PartyWord, spellings_of};
 use serde::{Deserialize, Serialize};
 

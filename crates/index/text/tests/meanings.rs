@@ -1,5 +1,6 @@
 //! Counted, sorted or followed, a name or a citation means its case, and the words of a question mean nothing.
 
+use tidemark_core::Level;
 use tidemark_text::{Authorities, Manner, Meaning, Query, Reference, Syntax};
 
 fn meaning(text: &str, plurals: bool, is_followed: bool) -> (Query, Option<Query>, String) {
@@ -359,4 +360,41 @@ proptest::proptest! {
             references(&text).iter().flat_map(|it| &it.name).for_each(|name| _ = name.may_be(&text));
         }
     }
+}
+
+#[test]
+fn no_word_of_a_name_matches_by_itself_and_every_name_finds_its_own_words() {
+    let cases = [
+        ("De Jonge v. Oregon", "See De Jonge v. Oregon", "We review it de novo | De La Cruz v. Oregon"),
+        ("Van Orden v. Perry, 545 U.S. 677 (2005)", "Van Orden v. Perry", "The police stopped a van"),
+        ("United States v. Continental Can Co.", "U.S. v. Continental Can Co.", "The Acme Co. paid"),
+        (
+            "American Can Co. v. Funkhouser",
+            "American Can Co. v. Funkhouser",
+            "American | Acme Co. v. Funkhouser",
+        ),
+        (
+            "Regan v. Taxation With Representation",
+            "Regan v. Taxation With Representation",
+            "no representation",
+        ),
+        ("Ivan V. v. City of New York", "Ivan V. v. City of New York", "The city sold it | Doe v. Roe"),
+        (
+            "Frost v. Corporation Commission",
+            "Frost v. Corporation Commission | Frost v. Corp. Comm'n",
+            "Frost v. Railroad Commission",
+        ),
+        ("What Is Miranda v. Arizona About", "Miranda v. Arizona", "What is it about?"),
+    ];
+    Level::L8.apply(|| {
+        assert_matches(&cases, false);
+        a_name_matches_only_where_both_parties_stand_beside_a_versus();
+    });
+}
+
+#[test]
+fn a_statute_is_found_where_a_supplement_stands_before_its_title() {
+    let texts = "U. S. C., Supp. III, Title 28, § 41 | U. S. Code, Supp. II, Tit. 28, § 41 | U.S.C. Supp., Title 28, § 41";
+    let cases = [("28 U.S.C. § 41", texts, "U. S. C., Supp. III, Title 29, § 41")];
+    Level::L8.apply(|| assert_matches(&cases, false));
 }

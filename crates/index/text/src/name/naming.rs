@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use tidemark_core::Level;
+
 use super::{MARKERS, MOST_UNMARKED_WORDS, SMALL_WORDS, party::Party};
 use crate::{
     Mark,
@@ -30,6 +32,13 @@ pub(crate) struct Spoken<'a> {
     pub place: Range<usize>,
     raw: &'a str,
     gap: &'a str,
+    /// It is a `V` within a party, as in `Ivan V. v. City of New York`.
+    is_initial_v: bool,
+}
+
+/// Level 7 cuts some names short, and their other words then match by themselves.
+pub(crate) fn reads_whole_names() -> bool {
+    Level::in_force() >= Level::L8
 }
 
 impl<'a> Spoken<'a> {
@@ -40,7 +49,8 @@ impl<'a> Spoken<'a> {
         for Written { text: folded, raw, gap, place, marks, .. } in words {
             match all.last_mut() {
                 Some(first_piece) if marks.has(Mark::Rejoined) => {
-                    *first_piece = Self { text: folded, place, raw, gap: first_piece.gap };
+                    *first_piece =
+                        Self { text: folded, place, raw, gap: first_piece.gap, is_initial_v: false };
                 }
                 Some(whole) if place.end <= whole.place.end => {}
                 Some(last) if ["'", "’"].contains(&gap) => {
@@ -49,7 +59,13 @@ impl<'a> Spoken<'a> {
                     }
                     last.place.end = place.end;
                 }
-                _ => all.push(Self { text: folded, place, raw, gap }),
+                _ => all.push(Self { text: folded, place, raw, gap, is_initial_v: false }),
+            }
+        }
+        // A writer who parts the parties with a small `v.` does not do so with a capital too.
+        for run in all.chunk_by_mut(|_, next| !next.begins_anew()).filter(|_| reads_whole_names()) {
+            if run.iter().any(|word| word.is_versus() && !word.has_capital()) {
+                run.iter_mut().for_each(|word| word.is_initial_v = word.raw == "V");
             }
         }
         all
@@ -71,16 +87,16 @@ impl<'a> Spoken<'a> {
         self.is_in(EMPTY_WORDS) && !(is_name && text.contains(char::is_lowercase))
     }
 
-    fn is_small(&self) -> bool {
+    pub fn is_small(&self) -> bool {
         SMALL_WORDS.contains(&&*self.text)
     }
 
     fn is_versus(&self) -> bool {
-        VERSUS.contains(&&*self.text)
+        VERSUS.contains(&&*self.text) && !self.is_initial_v
     }
 
     /// No name goes on past such a sign.
-    fn begins_anew(&self) -> bool {
+    pub fn begins_anew(&self) -> bool {
         self.gap.contains([';', ':', '"', '“', '”', '(', ')', '?', '|', '%'])
     }
 }
@@ -100,6 +116,12 @@ pub struct Naming {
     pub(crate) form: Form,
     /// In bytes, with a year or a court and date after it.
     pub(crate) place: Range<usize>,
+    /// Its folded words, without the year.
+    pub(crate) typed: String,
+}
+
+fn typed(words: &[Spoken<'_>]) -> String {
+    Vec::from_iter(words.iter().map(|word| &*word.text)).join(" ")
 }
 
 fn party(words: &[Spoken<'_>]) -> Party {
@@ -123,10 +145,14 @@ fn party_length<'a>(text: &str, side: impl Iterator<Item = (&'a Spoken<'a>, bool
         ((word.raw.len() == 1 || word.raw == "No") && rest.starts_with('.'))
             || (word.raw.len() <= 2 && is_by_ampersand && (word.has_capital() || word.gap == "&"))
     };
-    let further = side[nearest + 1..]
-        .iter()
-        .take_while(|word| goes_on(word) || is_initial(word) || word.gap == "-")
-        .count();
+    let belongs = |word: &&Spoken<'_>| goes_on(&word) || is_initial(&word) || word.gap == "-";
+    // A capitalised word of a question is a party's too if the name goes on after it, as in `Continental Can Co.`
+    let is_inner = |at: usize| {
+        let beyond = side[at..].iter().take_while(|word| word.has_capital() || word.is_small());
+        let mut own = beyond.filter(|word| !word.is_small() && !word.is_empty_word(text));
+        reads_whole_names() && side[nearest].has_capital() && own.next().is_some()
+    };
+    let further = (nearest + 1..side.len()).take_while(|&at| belongs(&side[at]) || is_inner(at)).count();
     let whole = &side[..=nearest + further];
     whole.len() - whole.iter().rev().take_while(|word| word.is_small()).count()
 }
@@ -148,7 +174,7 @@ impl Naming {
             let length = party_length(text, words[at..].iter().map(|word| (word, word.begins_anew())));
             let all = &words[at..at + length];
             let is_dated = length > 1 && is_year(&all[length - 1].text);
-            Some((party(&all[..length - usize::from(is_dated)]), dated_end(text, all.last()?.place.end)))
+            Some((&all[..length - usize::from(is_dated)], dated_end(text, all.last()?.place.end)))
         };
         let versus = |at: usize| {
             let before = words[..=at].windows(2).rev().map(|pair| (&pair[0], pair[1].begins_anew()));
@@ -159,7 +185,12 @@ impl Naming {
                 return None;
             }
             let (second, end) = after(at + 1)?;
-            Some(Self { form: Form::Versus(party(first), second), place: first[0].place.start..end })
+            let typed = typed(&words[at - first.len()..=at + second.len()]);
+            Some(Self {
+                form: Form::Versus(party(first), party(second)),
+                place: first[0].place.start..end,
+                typed,
+            })
         };
         let matter = |at: usize| {
             let (word, next) = (&words[at], words.get(at + 1)?);
@@ -172,8 +203,9 @@ impl Naming {
             {
                 return None;
             }
-            let (party, end) = after(at + 2)?;
-            Some(Self { form: Form::Matter(party), place: word.place.start..end })
+            let (own, end) = after(at + 2)?;
+            let typed = typed(&words[at..at + 2 + own.len()]);
+            Some(Self { form: Form::Matter(party(own)), place: word.place.start..end, typed })
         };
         let found =
             (0..words.len()).filter_map(|at| if words[at].is_versus() { versus(at) } else { matter(at) });
@@ -205,7 +237,7 @@ impl Naming {
             && (first.raw == "The" || ["Case", "Cases"].contains(&last.raw));
         let told = &words[usize::from(first.raw == "The" && words.len() > 2)..];
         let form = Form::Title(told.iter().map(|word| word.text.clone()).collect());
-        is_title.then_some(Self { form, place: first.place.start..end })
+        is_title.then_some(Self { form, place: first.place.start..end, typed: typed(told) })
     }
 
     /// Whether a case with this title may be the one that is named.

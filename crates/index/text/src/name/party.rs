@@ -116,6 +116,13 @@ impl Party {
             all.push(word);
             rest = &rest[length..];
         }
+        // An ending that begins a party is part of its name, as in `Corporation Commission`.
+        if let [first, _, ..] = &mut all[..]
+            && COMPANY_ENDINGS.contains(&&*first.spellings[0])
+            && super::reads_whole_names()
+        {
+            first.kind = Kind::Common;
+        }
         // `State` and `People` are whole parties too.
         if all.iter().any(|word| !matches!(word.kind, Kind::Link | Kind::Ending)) {
             all.retain(|word| !matches!(word.kind, Kind::Link | Kind::Ending));

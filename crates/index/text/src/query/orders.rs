@@ -3,10 +3,13 @@
 //! | Order | Example for `28 U.S.C. § 380` |
 //! | --- | --- |
 //! | The code first | `U.S.C., Tit. 28, § 380` |
+//! | The code and a supplement first | `U.S.C., Supp. III, Title 28, § 380` |
 //! | The title first, in words | `Title 28 of the United States Code, § 380`, `Title 28, § 380, U.S.C.` |
 //! | The section first | `sections 47 and 380 of title 28` |
 //! | An appendix after its title, for `50 U.S.C. App. § 521` | `Title 50, App., § 521`, `§ 521 of title 50, Appendix` |
 //! | A note first, for `28 U.S.C. § 380 note` | `note following 28 U.S.C. § 380` |
+
+use tidemark_core::Level;
 
 use super::{Demand, Slot, TermId};
 use crate::{
@@ -16,6 +19,11 @@ use crate::{
 };
 
 const TITLE: &[&str] = &["title", "tit"];
+/// The Code has had at most seven supplements between two editions.
+const SUPPLEMENTS: [&[&str]; 2] = [
+    &["supp", "sup", "supplement"],
+    &["", "i", "ii", "iii", "iv", "v", "vi", "vii", "1", "2", "3", "4", "5", "6", "7"],
+];
 
 /// The words in the usual order, if they are a citation such as `U.S.C., Tit. 28, § 380`.
 pub(super) fn in_usual_order<'q>(words: &[Written<'q>]) -> Option<Vec<Written<'q>>> {
@@ -55,6 +63,10 @@ pub(super) fn others(
         around(&[&title_word, title, &slot(&["of the", "of"]), code], &[]),
         around(&[&title_word, title], &[&slot(&["", "of the"]), code]),
     ];
+    if Level::in_force() >= Level::L8 {
+        let [supplement, number] = SUPPLEMENTS.map(&mut slot);
+        others.push(around(&[code, &supplement, &number, &title_word, title], &[]));
+    }
     if words[words.len() - 1].is_one_of(NOTES) {
         let (note, cited) = usual.split_last().expect("it has slots");
         others.push([&[note.clone(), slot(&["following", "preceding", "to"])], cited].concat());

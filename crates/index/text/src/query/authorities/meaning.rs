@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Condition, Pattern, Query, Syntax, TermId,
-    name::{COMPANY_ENDINGS, Spoken},
+    name::{COMPANY_ENDINGS, Spoken, reads_whole_names},
     query::{lexer::Token, reading, sentence, terms::Terms, written_words},
 };
 
@@ -88,8 +88,8 @@ impl Meaning {
         let mut meant = Query { binds: others.is_empty(), ..query.clone() };
         let mut patterns = NamePatterns::new(&mut meant.terms);
         items.extend(names.iter().map(|name| Condition::Has(patterns.name(name, false))));
-        // Those patterns allow few words between a party's telling ones, so a long name may not fit its own.
-        for name in names {
+        // At level 7 only a long name is also found as it is typed.
+        for name in names.iter().filter(|_| !reads_whole_names()) {
             let own = Vec::from_iter(
                 words.iter().filter(|it| name.place.contains(&it.place.start)).map(|it| &*it.text),
             );
@@ -153,7 +153,14 @@ fn widened(text: &str, words: &[Spoken<'_>], name: &Range<usize>) -> Range<usize
     let before =
         caption_length(words[..=first].windows(2).rev().map(|pair| (&pair[0], gap(pair))), is_caption);
     let after = caption_length(words[end - 1..].windows(2).map(|pair| (&pair[1], gap(pair))), is_caption);
-    words[first - before].place.start..name.end.max(words[end - 1 + after].place.end)
+    let (first, last) = (first - before, end - 1 + after);
+    // No party is told by the `De` of `De Jonge` or by its `et al.`, but nor are those a subject.
+    let is_own = |word: &Spoken<'_>, pair: &[Spoken<'_>]| {
+        word.is_small() && !pair[1].begins_anew() && reads_whole_names()
+    };
+    let before = words[..=first].windows(2).rev().take_while(|pair| is_own(&pair[0], pair)).count();
+    let after = words[last..].windows(2).take_while(|pair| is_own(&pair[1], pair)).count();
+    words[first - before].place.start..name.end.max(words[last + after].place.end)
 }
 
 /// The places of the text's cases, with all that goes with them.

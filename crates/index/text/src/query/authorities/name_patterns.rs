@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use crate::{
     Connector, Demand, Mark, Marks, Naming, Pattern, Reach, Slot, Term, TermId,
     citations::VERSUS,
-    name::{COMPANY_ENDINGS, Form, Kind, Party, PartyWord, spellings_of},
+    name::{COMPANY_ENDINGS, Form, Kind, Party, PartyWord, reads_whole_names, spellings_of},
 };
 
 /// Of a party, from the `v.` on. The patterns grow with the square of this.
@@ -172,6 +172,15 @@ impl<'t> NamePatterns<'t> {
 
     /// Finds the name in a text or, with `is_in_title`, in a title.
     pub fn name(&mut self, name: &Naming, is_in_title: bool) -> Pattern {
+        let mut found = self.in_other_words(name, is_in_title);
+        // Those patterns allow only some words between a party's telling ones, so a name may not fit its own.
+        if let (Pattern::Either(all), true) = (&mut found, reads_whole_names()) {
+            all.push(Pattern::Phrase(name.typed.split(' ').map(|word| self.id(word)).collect()));
+        }
+        found
+    }
+
+    fn in_other_words(&mut self, name: &Naming, is_in_title: bool) -> Pattern {
         match &name.form {
             Form::Title(words) => {
                 Pattern::Phrase(words.iter().flat_map(|word| word.split(' ')).map(|it| self.id(it)).collect())
