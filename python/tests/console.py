@@ -94,6 +94,16 @@ def search(page, text):
     page.get_by_role("button", name="Search", exact=True).click()
 
 
+def paste(page, draft):
+    page.get_by_role("link", name="Briefs").click()
+    page.get_by_label("Draft").fill(draft)
+    page.get_by_role("button", name="Check", exact=True).click()
+
+
+def notes(page):
+    return page.locator(".finding > small")
+
+
 def cite(page, place):
     """Returns the receipt's link."""
     page.locator("#hits li").nth(place).get_by_role("button", name="Cite").click()

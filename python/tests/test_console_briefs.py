@@ -2,7 +2,7 @@
 
 import pytest
 from conftest import running_cluster
-from console import load, needs_browser, picture, seal, search, titles
+from console import load, needs_browser, notes, paste, picture, seal, search, titles
 from playwright.sync_api import expect
 from test_briefs import DRAFT, LIBRARY
 
@@ -20,16 +20,14 @@ def url(tmp_path_factory):
     with running_cluster(tmp_path_factory.mktemp("cluster"), "--replicas", "1") as url:
         older = "🏛 Good faith is a defence. Harlow v. Venn, 512 U.S. 100, 101 (1994). It is old. Id. at 102."
         newer = "We overrule the rule for every officer. See 512 U. S. 100."
+        # This cluster's dates are in the field `unused`.
+        library = [
+            it | {"fields": it["fields"] | {"unused": it["fields"].get("filed", "")}} for it in LIBRARY
+        ]
         load(
-            url, [*LIBRARY, filing("older", older, filed="2001-01-01"), filing("newer", newer, filed="2009")]
+            url, [*library, filing("older", older, filed="2001-01-01"), filing("newer", newer, filed="2009")]
         )
         yield url
-
-
-def paste(page, draft):
-    page.get_by_role("link", name="Briefs").click()
-    page.get_by_label("Draft").fill(draft)
-    page.get_by_role("button", name="Check", exact=True).click()
 
 
 def drop(page, name, text):
@@ -41,10 +39,7 @@ def drop(page, name, text):
     )
 
 
-def notes(page):
-    return page.locator(".finding > small")
-
-
+WITHHELD = "Withheld: its case is or may be sealed"
 FINDINGS = [
     "Quoted at 101",
     "Found: Harlow v. Venn",
@@ -109,7 +104,7 @@ def test_a_finding_leaves_the_page_when_its_case_is_sealed_or_cannot_be_checked(
     seal(url, "secret")
     page.unroute("**/v1/receipts/open")
     expect(page.get_by_text("Findings withheld")).to_be_visible()
-    expect(notes(page)).to_have_text(["Found: Stahl v. Ohio"])
+    expect(notes(page)).to_have_text([WITHHELD, WITHHELD, "Found: Stahl v. Ohio"])
     assert "Sealed v. Case" not in page.content()
 
 

@@ -1,6 +1,6 @@
 // Calls to the gateway that served the page, with this tab's key and session.
 
-import { byId } from "./dom.js";
+import { byId, notice } from "./dom.js";
 
 export const INDEXES = ["keyword", "dense", "token"];
 /** The deadline of a search. */
@@ -18,10 +18,16 @@ function toJson({ filter, ...rest }) {
   return `${JSON.stringify(rest).slice(0, -1)},"filter":{${conditions.join(",")}}}`;
 }
 
-/** Throws an error with a `message`, and with the API's `code` if the gateway gave one. */
-export async function call(path, body, patienceMs = SEARCH_MS + 10_000, { asksForKey = true } = {}) {
-  const ask = asksForKey ? askForKey : (reason) => new Error(reason);
-  const key = sessionStorage.getItem("key");
+/** Throws an error with a `message`, and with the API's `code` if the gateway gave one. `key` is for trying one that is not yet the tab's. */
+export async function call(path, body, patienceMs = SEARCH_MS + 10_000, { key = sessionStorage.getItem("key") } = {}) {
+  const ask = (reason) => {
+    // A late refusal of the last key says nothing of this one.
+    if (key === sessionStorage.getItem("key")) {
+      byId("person").hidden = true;
+      askForKey(reason);
+    }
+    return Object.assign(new Error(reason), { needsKey: true });
+  };
   if (key && !/^[!-~]+$/.test(key)) throw ask("That is not an API key or a token. Paste it again.");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
@@ -35,10 +41,7 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000, { asksFo
   if (!answer || !(response.ok || answer.error?.message)) {
     throw unanswered(`The search service could not be reached (HTTP ${response.status}). Try again.`);
   }
-  if (response.status === 401) {
-    byId("person").hidden = true;
-    throw ask(whyRefused(key, answer.error));
-  }
+  if (response.status === 401) throw ask(whyRefused(key, answer.error));
   if (answer.error?.unknown_session) sessionStorage.removeItem("session");
   if (!response.ok) throw Object.assign(new Error(), answer.error);
   // Only a call that carried the session shows that the cluster has not lost its commits.
@@ -61,7 +64,7 @@ export function callAtOnce(path, body) {
 }
 
 function whyRefused(key, { message }) {
-  if (!key) return "Paste your API key or token above to go on.";
+  if (!key) return "Paste your API key or token to go on.";
   if (message.includes(" expired at ")) return "Your sign-in has expired. Paste a new key or token.";
   if (message.includes("token")) return `That token was not accepted (${message}). Paste a new one.`;
   return "That API key is mistyped or has been revoked. Paste it again.";
@@ -72,11 +75,12 @@ const unanswered = (message) => Object.assign(new Error(message), { isUnanswered
 /** Whether the same call may succeed later. */
 export const isOutage = (error) => error.isUnanswered || ["unavailable", "overloaded"].includes(error.code);
 
-/** Shows the key's form, and returns an error that says why. */
+/** The key's form is the one place that says what is wrong with a key. */
+export const sayOfKey = (reason) => byId("key-notice").replaceChildren(reason ? notice("error", reason) : "");
+
+/** Shows the key's form. If it is on show, it keeps its reason, which may be of a key that was pasted since. */
 export function askForKey(reason) {
-  if (byId("sign-in").hidden) {
-    byId("sign-in").hidden = false;
-    byId("sign-in").elements.key.focus();
-  }
-  return new Error(reason);
+  if (!byId("sign-in").hidden) return;
+  byId("sign-in").hidden = false;
+  sayOfKey(reason);
 }

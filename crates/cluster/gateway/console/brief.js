@@ -1,14 +1,13 @@
 // The view that checks a brief, and shows each finding in its place in the draft.
 //
-// The draft stays in this page, and in the receipt. The findings are watched for seals as a list's hits are.
+// The draft stays in this tab, and in the receipt. The findings are watched for seals as a list's hits are.
 
-import { searchAddress } from "./address.js";
 import { call, session } from "./api.js";
 import { byId, count, element, notice, time } from "./dom.js";
+import { hasFault, markedDraft, placesOf } from "./findings.js";
 import { commitsView, currentAsOf, leftOutOf, stalenessOf, STALE_MS } from "./freshness.js";
-import { unitsOf } from "./marks.js";
-import { pagesOf } from "./quoting.js";
 import { refusal } from "./refusal.js";
+import { keepOnLeaving } from "./tab.js";
 import { SealWatch } from "./watch.js";
 
 const MOST_BYTES = 2 ** 20;
@@ -17,33 +16,16 @@ const CHECK_MS = 60_000;
 const LINK_CHARACTERS = 16_000;
 const TOO_LONG = "This draft has over 1 MiB of text. Check it in parts.";
 const RECEIPT = /^\s*tmr1_[\w\s-]+$/;
-const UNCHECKED = { citation: "Not checked: it has no reporter's page", quotation: "Not checked: it is not clearly from a case" };
-const PARTS = { dissent: ", in a dissent", concurrence: ", in a concurrence" };
 
 const form = byId("draft");
 /** The findings on show, if any are. */
 let report;
 /** Counts the checks, so that a slow answer does not replace a later one. */
 let asked = 0;
-
-const quotationsOf = ({ quotation, other_quotations = [] }) => [quotation, ...other_quotations].filter(Boolean);
-const isMisquoted = ({ status, pin }) => status !== "found" || pin === "wrong";
-const hasFault = (citation) => isMisquoted(citation) || "other_year" in citation || quotationsOf(citation).some(isMisquoted);
-
-function aboutCitation({ status, pin, other_year, title, id, citation }) {
-  const link = element("a", { href: searchAddress({ q: citation }) }, title?.slice(0, 120) ?? id);
-  if (status === "not_found") return ["bad", "Not found"];
-  if (status === "name_differs") return ["bad", "Another name: ", link];
-  if (other_year !== undefined) return ["bad", `Wrong year: it is ${other_year} in `, link];
-  return pin === "wrong" ? ["bad", "No such page in ", link] : ["good", "Found: ", link];
-}
-
-function aboutQuotation(quotation) {
-  const { status, page, pin, part, source } = quotation;
-  if (status !== "found") return ["bad", "Words not found", ...(source ? [". The case has: ", element("q", {}, source.text)] : [])];
-  if (pin === "wrong") return ["bad", `Wrong page: it is at ${pagesOf(quotation)}${PARTS[part] ?? ""}`];
-  return [PARTS[part] ? "doubtful" : "good", `${page === null ? "Quoted, page unknown" : `Quoted at ${pagesOf(quotation)}`}${PARTS[part] ?? ""}`];
-}
+/** The draft that a link gave or holds. Any other text in the box has no copy elsewhere. */
+let linkedDraft;
+/** Repeats the check that was refused for want of a key, if the last one was. */
+let repeat;
 
 class Report {
   root = element("div", {}, element("div", { className: "doubt", role: "alert" }));
@@ -53,7 +35,13 @@ class Report {
   /** For the watch. Its `items` are the findings that are shown, by their places in the answer. */
   #page;
   #citations;
+  /** The places in the draft of the findings that are withheld. */
+  #withheld = [];
   #body = element("div", { id: "findings" });
+
+  get receipt() {
+    return this.#page.receipt;
+  }
 
   /** `answer` is a check's, or its opened receipt. */
   constructor(draft, answer, receipt) {
@@ -68,62 +56,55 @@ class Report {
       pages: () => [this.#page],
       // It is checked in every round, wherever the reader is.
       isInDialog: () => true,
-      onWithheld: (_, ranks) => ranks.filter((rank) => this.#citations.delete(rank)).length && this.#render(),
+      onWithheld: (_, ranks, opened) => this.#withhold(ranks, opened),
       checkDialog: () => {},
       onChecked: () => {},
     });
+    this.#render();
+    if (withheld.length) this.#placeWithheld();
+  }
+
+  #withhold(ranks, { unchecked }) {
+    const sealed = ranks.filter((rank) => this.#citations.has(rank));
+    if (!sealed.length) return;
+    for (const rank of sealed) {
+      this.#withheld.push(...placesOf(this.#citations.get(rank)));
+      this.#citations.delete(rank);
+    }
+    // What was left unchecked can tell of the filing too.
+    this.#answer.unchecked = unchecked;
+    this.#render();
+  }
+
+  /** A receipt does not say where its withheld citations stand, so a new check of the draft does. Failing that, they are only counted. */
+  async #placeWithheld() {
+    const { citations } = await call("v1/check", { text: this.#draft, timeout_ms: CHECK_MS }, CHECK_MS + 10_000).catch(() => ({ citations: [] }));
+    const shown = new Set([...this.#citations.values()].map(({ start }) => start));
+    this.#withheld.push(...citations.filter(({ start }) => !shown.has(start)).flatMap(placesOf));
     this.#render();
   }
 
   #render() {
     const { stages, count: all, request = {} } = this.#answer;
     const citations = [...this.#citations.values()];
-    const article = element("article", {}, ...this.#marked(citations));
-    const faults = citations.filter(hasFault).length;
-    const [withheld, unchecked, leftOut] = [all - citations.length, this.#answer.unchecked.length, leftOutOf(stages)];
+    const listed = this.#answer.unchecked.filter((place) => !this.#withheld.some(({ start, end }) => start <= place.start && place.end <= end));
+    const article = element("article", {}, ...markedDraft(this.#draft, citations, listed, this.#withheld));
+    const [withheld, unchecked, leftOut] = [all - citations.length, listed.length, leftOutOf(stages)];
+    // To a new check, a withheld case is one that is not found.
+    const faults = citations.filter(hasFault).length + withheld;
     const verdict = `${count(all)} case ${all === 1 ? "citation" : "citations"}, ${count(faults)} with a fault.${unchecked ? ` Not checked: ${count(unchecked)} more in yellow.` : ""}`;
     const isStale = stalenessOf(stages) > STALE_MS;
     const asOf = `Checked against the filings as of ${time(currentAsOf({ request, stages }))}${isStale ? ", so later ones may be missing" : ""}.`;
     const parts = [
-      notice(faults ? "error" : all && !unchecked && !withheld ? "success" : "info", element("span", { role: "status" }, verdict), " A case that is found may still be bad law."),
+      notice(faults ? "error" : all && !article.querySelector(".doubtful") ? "success" : "info", element("span", { role: "status" }, verdict), " A case that is found may still be bad law."),
       withheld > 0 && notice("warning", `Findings withheld, as their cases are or may be sealed: ${count(withheld)}.`),
       leftOut > 0 && notice("warning", `Cited filings that are not found only because they are not yet fully indexed: ${count(leftOut)}.`),
       element("p", { className: isStale ? "notice warning" : "facts" }, asOf),
       commitsView(stages),
-      element("div", { className: "row options actions" }, faults > 0 && nextFault(article), ...this.#receiptControls()),
+      element("div", { className: "row options actions" }, article.querySelector(".bad") && nextFault(article), ...this.#receiptControls()),
       article,
     ];
     this.#body.replaceChildren(...parts.filter(Boolean));
-  }
-
-  #marked(citations) {
-    const places = new Map();
-    // Parallel citations share their quotations. A fault is shown first, and then whichever has a page.
-    const weight = (quotation) => (quotation.status !== "found" ? 1 : quotation.pin === "wrong" ? 4 : quotation.page === null ? 2 : 3);
-    for (const citation of citations) {
-      places.set(`citation ${citation.start}`, { ...citation, about: aboutCitation(citation) });
-      for (const quotation of quotationsOf(citation)) {
-        const other = places.get(quotation.start);
-        if (!other || weight(quotation) > weight(other)) places.set(quotation.start, { ...quotation, about: aboutQuotation(quotation) });
-      }
-    }
-    const unchecked = this.#answer.unchecked.map((place) => ({ ...place, about: ["doubtful", UNCHECKED[place.kind]] }));
-    const unit = unitsOf(this.#draft);
-    const all = [...places.values(), ...unchecked].map((place) => ({ ...place, start: unit(place.start), end: unit(place.end) }));
-    all.sort((a, b) => a.start - b.start || b.end - a.end);
-    // A quotation may have citations inside it.
-    const nodesOf = (done, until) => {
-      const nodes = [];
-      while (all.length && all[0].start < until) {
-        const { start, end, about, source } = all.shift();
-        const [tone, ...words] = about;
-        const [from, to] = [Math.max(start, done), Math.max(done, Math.min(end, until))];
-        nodes.push(this.#draft.slice(done, from), element("span", { className: `finding ${tone}`, title: source ? `The case has: ${source.text}` : "" }, ...nodesOf(from, to), element("small", {}, ...words)));
-        done = to;
-      }
-      return [...nodes, this.#draft.slice(done, until)];
-    };
-    return nodesOf(0, this.#draft.length);
   }
 
   #receiptControls() {
@@ -158,7 +139,7 @@ export const watchFindings = () => (document.hidden || byId("check-view").hidden
 
 function show(...nodes) {
   report?.watch.stop();
-  report = undefined;
+  report = repeat = undefined;
   byId("report").replaceChildren(...nodes);
 }
 
@@ -173,12 +154,15 @@ async function check(text, isReceipt = RECEIPT.test(text)) {
     if (turn < asked) return;
     if (!answer.citations) throw new Error("This is the receipt of a search, and not of a check.");
     form.elements.text.value = answer.request?.text ?? text;
+    if (isReceipt) linkedDraft = form.elements.text.value;
     const made = new Report(answer.request?.text ?? text, answer, receipt || answer.receipt);
     show(made.root);
     report = made;
     watchFindings();
   } catch (error) {
-    if (turn === asked) show(refusal(error));
+    if (turn < asked) return;
+    show(refusal(error));
+    if (error.needsKey || error.code === "forbidden") repeat = () => check(text, isReceipt);
   }
 }
 
@@ -194,10 +178,24 @@ async function checkFile(file) {
   show(notice("error", isText ? TOO_LONG : `${file.name} is not plain text in UTF-8. Open it, copy all of it, and paste that here.`));
 }
 
-export function showCheck(params) {
-  if (params.has("receipt")) return check(params.get("receipt"), true);
-  if (!report) form.elements.text.focus();
+const typedDraft = () => (form.elements.text.value === linkedDraft ? "" : form.elements.text.value);
+
+/** The address must not name findings that are no longer those on show. */
+const forgetLink = () => location.hash.startsWith("#check?") && history.replaceState(null, "", "#check");
+
+/** Back, Forward and a reload, which are each `isReturn`, never put a link's draft in the place of a typed one. */
+export function showCheck(params, isReturn) {
+  const receipt = params.get("receipt");
+  if (receipt === report?.receipt) linkedDraft = form.elements.text.value;
+  else if (receipt !== null && isReturn && typedDraft()) forgetLink();
+  else if (receipt !== null) return check(receipt, true);
+  if (repeat) repeat();
+  else if (!report) form.elements.text.focus();
 }
+
+// The browser's own memory of forms is off, as it would outlast a sign-out.
+form.elements.text.value = sessionStorage.getItem("draft") ?? "";
+keepOnLeaving("draft", () => (typedDraft().length > 2 * MOST_BYTES ? "" : typedDraft()));
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -207,6 +205,7 @@ form.addEventListener("submit", (event) => {
 form.elements.text.addEventListener("input", () => {
   asked++;
   show();
+  forgetLink();
 });
 form.elements.file.addEventListener("change", ({ target }) => checkFile(target.files[0]).finally(() => (target.value = "")));
 for (const name of ["dragover", "drop"]) {

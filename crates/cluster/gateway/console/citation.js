@@ -89,11 +89,12 @@ async function copyText(button, box, isUnsealed, write = () => {}) {
   button.textContent = copied ? "Copied" : "Selected: copy it with the keyboard";
 }
 
-function quotationParts(value, isUnsealed) {
-  if (!value) return [];
+function quotationParts(quotation, isUnsealed) {
+  if (!quotation) return [];
+  const { text: value, unknown } = quotation;
   const box = element("textarea", { readOnly: true, rows: 5, ariaLabel: "Quotation", value });
   const copy = element("button", { className: "primary", onclick: () => copyText(copy, box, isUnsealed) }, "Copy for a brief");
-  return [box, element("p", {}, copy), element("h2", {}, "How it was found")];
+  return [box, unknown && notice("warning", `Unknown: ${unknown}. Look in the filing before you cite it.`), element("p", {}, copy), element("h2", {}, "How it was found")];
 }
 
 async function forgetEndedHold(page) {

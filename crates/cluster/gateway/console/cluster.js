@@ -42,6 +42,8 @@ async function trySearch() {
 }
 
 function verdict(status, trial) {
+  // The key's form says why.
+  if (status.reason?.needsKey) return element("span", {});
   if (status.reason && !status.reason.code) return notice("error", status.reason.message);
   const failure = trial.reason ?? status.reason;
   // This tab is the status.

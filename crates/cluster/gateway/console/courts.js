@@ -25,24 +25,33 @@ function tickTyped() {
   for (const tick of byId("courts").querySelectorAll("input")) tick.checked = typed.includes(tick.value);
 }
 
+/** Counts the listings, so that a slow answer does not replace a later one. */
+let asked = 0;
+
+/** It asks anew each time, since a seal may have taken a court's last filing. */
 export async function showCourts(isShown = true) {
-  const list = byId("courts");
+  const [list, turn] = [byId("courts"), ++asked];
   list.hidden = !isShown;
   byId("choose-courts").ariaExpanded = isShown;
-  if (isShown && !list.querySelector("input")) {
+  list.replaceChildren();
+  if (isShown) {
     list.replaceChildren(element("small", {}, "Listing the courts…"));
     try {
       const { facets, facets_cut } = await countFilings({ facets: ["court"] });
+      if (turn < asked) return;
       const courts = Object.entries(facets.court).sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
       list.replaceChildren(...courts.map(choice));
       if (!courts.length) list.append(notice("info", "No filing names its court."));
       if (facets_cut.length) list.prepend(notice("info", "These are the 1,000 courts with most filings. Type any other."));
     } catch (error) {
-      list.replaceChildren(refusal(error));
+      if (turn === asked) list.replaceChildren(refusal(error));
     }
   }
   tickTyped();
 }
 
+export const refreshCourts = () => showCourts(!byId("courts").hidden);
+
+document.addEventListener("visibilitychange", () => document.hidden || refreshCourts());
 byId("choose-courts").addEventListener("click", () => showCourts(byId("courts").hidden));
 box.addEventListener("input", tickTyped);

@@ -4,7 +4,11 @@ import { byId } from "./dom.js";
 
 /** What opens the dialog of each step again. It asks the cluster anew, since the filing may have been sealed. */
 const reopeners = new Map();
+/** How far each step's dialog was scrolled when the reader went elsewhere. */
+const places = new Map();
+let shownStep;
 
+/** Returns whether the reader is back at an earlier place in it. */
 export function showDialog(reopen, ...children) {
   const step = history.state?.dialog ?? `${performance.timeOrigin} ${reopeners.size}`;
   reopeners.set(step, reopen);
@@ -13,7 +17,14 @@ export function showDialog(reopen, ...children) {
   if (!byId("dialog").open) byId("dialog").showModal();
   // With the focus on Close, Space would close the dialog and not scroll it.
   byId("dialog-body").focus({ preventScroll: true });
-  byId("dialog").scrollTop = 0;
+  byId("dialog").scrollTop = places.get(step) ?? 0;
+  shownStep = step;
+  return places.has(step);
+}
+
+export function leaveDialog() {
+  if (byId("dialog").open) places.set(shownStep, byId("dialog").scrollTop);
+  byId("dialog").close();
 }
 
 /** Makes the dialog agree with the history's current step. */

@@ -2,9 +2,18 @@
 
 export const byId = (id) => document.getElementById(id);
 
+const windows1252 = new TextDecoder("windows-1252");
+
+/** Much old text has Windows' dashes and quotation marks as control characters, such as U+0097. Each keeps its place. */
+export const legible = (text) => text.replace(/[\x80-\x9f]/g, (control) => windows1252.decode(Uint8Array.of(control.charCodeAt())));
+
+/** A field's value, or its several. */
+export const spelledOut = (value) => legible([value].flat().join(", "));
+
 export function element(tag, properties, ...children) {
   const node = Object.assign(document.createElement(tag), properties);
-  node.append(...children.filter((child) => child !== null && child !== undefined && child !== false));
+  const shown = children.filter((child) => child !== null && child !== undefined && child !== false);
+  node.append(...shown.map((child) => (typeof child === "string" ? legible(child) : child)));
   return node;
 }
 

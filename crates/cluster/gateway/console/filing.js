@@ -1,7 +1,7 @@
 // One filing's full text.
 
 import { call } from "./api.js";
-import { element, notice } from "./dom.js";
+import { element, notice, spelledOut } from "./dom.js";
 import { highlighted, marked, placesOf } from "./marks.js";
 import { linkCitations, relatedLinks } from "./related.js";
 import { fieldFor, titleOf } from "./roles.js";
@@ -67,7 +67,7 @@ export function filingView(filing, hit, terms, news) {
       element("h2", {}, titleOf(filing)),
       news && notice("warning", news),
       !filing.isRanked && notice("warning", change || UNCHECKED),
-      element("p", { className: "facts" }, facts.map(([name, value]) => `${name}: ${value}`).join(" · ")),
+      element("p", { className: "facts" }, facts.map(([name, value]) => `${name}: ${spelledOut(value)}`).join(" · ")),
       element("p", {}, relatedLinks(filing)),
       article,
     ],

@@ -7,8 +7,9 @@
 
 import { SEARCH_MS, call, isOutage } from "./api.js";
 import { citationView } from "./citation.js";
+import { refreshCourts } from "./courts.js";
 import { showDialog } from "./dialog.js";
-import { byId, element, notice } from "./dom.js";
+import { byId, element, notice, spelledOut } from "./dom.js";
 import { filingView, isSameFiling, readFilings } from "./filing.js";
 import { freshnessView } from "./freshness.js";
 import { highlighted, marked, termsOf } from "./marks.js";
@@ -48,7 +49,7 @@ function sourceOf(passage) {
 function factsOf({ fields }) {
   const first = ["court", fieldFor("date", fields), "docket", fieldFor("citation", fields)];
   const names = [...new Set([...first, ...Object.keys(fields)])].filter((name) => name !== fieldFor("title", fields) && String(fields[name] ?? "").trim());
-  return names.slice(0, OTHER_FIELDS_SHOWN).map((name) => shortened(`${name}: ${fields[name]}`, FIELD_CHARACTERS));
+  return names.slice(0, OTHER_FIELDS_SHOWN).map((name) => shortened(`${name}: ${spelledOut(fields[name])}`, FIELD_CHARACTERS));
 }
 
 /** A receipt does not say how its query was read, so that is asked when a filing is first opened. */
@@ -176,7 +177,10 @@ export class Listing {
 
   #drop(page, ranks) {
     const sealed = ranks.filter((rank) => page.items.has(rank));
-    if (sealed.length) this.onSealed();
+    if (sealed.length) {
+      this.onSealed();
+      refreshCourts();
+    }
     for (const rank of sealed) {
       const item = page.items.get(rank);
       if (this.#isInDialog(page) && this.#opened.rank === rank) byId("dialog-body").replaceChildren(notice("warning", SEALED));
@@ -216,8 +220,7 @@ export class Listing {
         if (failed) return;
       }
       if (filing && !filing.isRanked) opened.check = keepingCurrent(filing, hit, terms, () => isStillOpen(opened) && page.items.has(rank));
-      showDialog(() => show(view), ...parts);
-      jump?.();
+      if (!showDialog(() => show(view), ...parts)) jump?.();
     };
     const open = async () => {
       const terms = await termsOfPage(page);

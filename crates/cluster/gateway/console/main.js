@@ -3,14 +3,18 @@
 import { readAddress, searchAddress } from "./address.js";
 import { showCheck, watchFindings } from "./brief.js";
 import { watchCluster } from "./cluster.js";
-import { followHistory } from "./dialog.js";
+import { followHistory, leaveDialog } from "./dialog.js";
 import { byId, notice } from "./dom.js";
 import { Listing } from "./listing.js";
 import { showNews } from "./news.js";
-import { showPerson, takeKeys } from "./person.js";
+import { isSignedInByProxy, showPerson, takeKeys } from "./person.js";
 import { keepPlace, keptPlace } from "./place.js";
 import { DAMAGED, showReceipt } from "./receipt.js";
 import { asksForSomething, fillForm, showSearch } from "./search.js";
+import { blankStep, clearHistory, isEarlierPersons, isRevisit, noteAddress } from "./tab.js";
+
+// Nothing below runs in a page that is being replaced.
+if (!(await clearHistory()) || (isSignedInByProxy() && !(await showPerson()))) await new Promise(() => {});
 
 const LISTS_KEPT = 20;
 const AGE_REFRESH_MS = 5000;
@@ -19,6 +23,8 @@ const AGE_REFRESH_MS = 5000;
 const listings = new Map();
 /** The address's hash when it was last routed, and its list if it has one. */
 let shown = {};
+/** Where the reader was in the findings on leaving them. */
+let findingsScrollY = 0;
 let leavingCluster = new AbortController();
 /** How the address last changed. It is "traverse" for Back and Forward, and unknown in a browser that does not say. */
 let move;
@@ -29,11 +35,14 @@ const watchSeals = () => (document.hidden ? shown.listing?.watch.stop() : shown.
 /** Shows a list as the reader left it only if `isReturn`. Otherwise it asks anew, and then goes to `place`. */
 async function route({ isReturn = false, place } = {}) {
   const { hash } = location;
+  noteAddress();
   if (shown.listing) shown.listing.scrollY = scrollY;
+  if (!byId("check-view").hidden) findingsScrollY = scrollY;
   shown.listing?.watch.stop();
   shown = { hash };
   leavingCluster.abort();
   leavingCluster = new AbortController();
+  leaveDialog();
   const { name, params } = readAddress(hash);
   document.title = [subjectOf(name, params), "Tidemark"].filter(Boolean).join(" | ");
   const view = ["cluster", "check"].includes(name) ? name : "search";
@@ -41,11 +50,13 @@ async function route({ isReturn = false, place } = {}) {
     byId(`${tab}-view`).hidden = tab !== view;
     byId(`${tab}-tab`).ariaCurrent = tab === view ? "page" : null;
   }
-  byId("dialog").close();
   byId("results").replaceChildren();
   scrollTo(0, 0);
   watchFindings();
-  if (view === "check") return showCheck(params);
+  if (view === "check") {
+    showCheck(params, isReturn);
+    return isReturn && scrollTo(0, findingsScrollY);
+  }
   if (view === "cluster") return watchCluster(leavingCluster.signal);
 
   fillForm(name === "search" ? params : new URLSearchParams());
@@ -101,11 +112,7 @@ byId("query").addEventListener("submit", (event) => {
   route();
 });
 
-takeKeys(() => {
-  // They were found behind the last key's wall.
-  listings.clear();
-  route();
-});
+takeKeys(route);
 showPerson();
 
 byId("search-tab").addEventListener("click", (event) => {
@@ -118,19 +125,22 @@ byId("search-tab").addEventListener("click", (event) => {
 });
 
 globalThis.navigation?.addEventListener("navigate", (event) => (move = event.navigationType));
-addEventListener("pagehide", () => keepPlace(shown.hash, shown.listing));
+keepPlace(() => shown);
 addEventListener("popstate", () => {
+  if (move === "traverse" && isEarlierPersons()) return blankStep();
   // A link to the address that is already shown replaces it, and asks anew like any other link.
   if (location.hash !== shown.hash || move === "replace") route({ isReturn: move === "traverse" });
   followHistory();
 });
 for (const watch of [watchSeals, watchFindings]) document.addEventListener("visibilitychange", watch);
 setInterval(() => shown.listing?.refreshAge(), AGE_REFRESH_MS);
+const header = document.querySelector("header");
+new ResizeObserver(() => document.documentElement.style.setProperty("--header-height", `${header.offsetHeight}px`)).observe(header);
 history.scrollRestoration = "manual";
 // A session belongs to one cluster, and a reload is what people try when theirs has been replaced.
 sessionStorage.removeItem("session");
 const place = keptPlace();
 // A filing that is opened again takes its old step in the history. If it can't be opened, that step is given up.
 if (!place?.openId) followHistory();
-await route({ place });
+await route({ isReturn: isRevisit, place });
 if (place?.openId && !byId("dialog").open) followHistory();

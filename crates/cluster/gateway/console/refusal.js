@@ -2,11 +2,12 @@
 
 import { searchAddress } from "./address.js";
 import { askForKey, isOutage } from "./api.js";
-import { duration, element, folded, notice } from "./dom.js";
+import { byId, duration, element, folded, notice } from "./dom.js";
 import { commitsView, stalenessOf } from "./freshness.js";
 import { isDateField } from "./roles.js";
 
 export const UNAVAILABLE = "Search is not available at the moment. Try again shortly, and tell your operator if it lasts.";
+const MAY_NOT_SEARCH = "This API key may not search. Paste one that may, or ask your operator for one.";
 /** The place, the words there and the cause, in the refusal of a malformed query. */
 const MALFORMED = /^`text`: at character (\d+) of the query \((?:`(.*)`|its end)\): (.*?)(?:\. To search for the words alone.*)?$/s;
 
@@ -26,8 +27,15 @@ export function placeOfMistake(error) {
   return character && character - 1;
 }
 
-/** `params` are those of the search that was refused, if it was one. */
-export const refusal = (error, params) => notice("error", ...explain(error, params));
+const needsKey = (error) => error.needsKey || (error.code === "forbidden" && sessionStorage.getItem("key"));
+
+/** `params` are those of the search that was refused, if it was one. A refusal of the key leads to the key's form, which says why. */
+export function refusal(error, params) {
+  const said = notice("error", ...explain(error, params));
+  if (!needsKey(error)) return said;
+  byId("sign-in").elements.key.focus();
+  return element("span", {});
+}
 
 /** For a call that the page repeats by itself while there is an outage. */
 export const refusalWhileTrying = (error) => notice("error", isOutage(error) && "This page keeps trying. ", ...explain(error));
@@ -63,8 +71,9 @@ export function explain(error, params) {
     case "hold_budget":
       return ["There is no room for another hold. Ask your operator to end some.", forOperator(error)];
     case "forbidden":
-      if (!sessionStorage.getItem("key")) return [error.message];
-      return [askForKey("This API key may not search. Paste one that may, or ask your operator for one.").message];
+      if (!needsKey(error)) return [error.message];
+      askForKey(MAY_NOT_SEARCH);
+      return [MAY_NOT_SEARCH];
     default:
       return [error.message];
   }

@@ -36,7 +36,7 @@ export class SealWatch {
 
   /**
    * `list.pages()` gives those on show in `root`, and `list.isInDialog(page)` says if the dialog shows a hit of one.
-   * `list.onWithheld(page, ranks)` takes hits off a page. `list.onChecked()` follows each round that succeeds.
+   * `list.onWithheld(page, ranks, opened)` takes hits off a page, by its `opened` receipt. `list.onChecked()` follows each round that succeeds.
    * `list.checkDialog(page)` takes out of the dialog what the page's receipt can't vouch for, or throws.
    */
   constructor(root, list) {
@@ -89,7 +89,8 @@ export class SealWatch {
   #checkAtOnce(pages) {
     try {
       for (const page of pages) {
-        this.#list.onWithheld(page, callAtOnce("v1/receipts/open", { receipt: page.receipt }).withheld);
+        const opened = callAtOnce("v1/receipts/open", { receipt: page.receipt });
+        this.#list.onWithheld(page, opened.withheld, opened);
       }
     } catch {
       this.#checkedAt = new WeakMap();
@@ -116,8 +117,8 @@ export class SealWatch {
     const slow = setTimeout(() => this.#places()[0].hasChildNodes() || doubt("The search service is slow to answer."), SLOW_MS);
     try {
       const began = Date.now();
-      const { withheld } = await call("v1/receipts/open", { receipt: page.receipt }, PATIENCE_MS);
-      this.#list.onWithheld(page, withheld);
+      const opened = await call("v1/receipts/open", { receipt: page.receipt }, PATIENCE_MS);
+      this.#list.onWithheld(page, opened.withheld, opened);
       await this.#list.checkDialog(page);
       this.#checkedAt.set(page, began);
       for (const item of page.items.values()) item.classList.remove("awaiting");

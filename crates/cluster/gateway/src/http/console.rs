@@ -31,6 +31,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("dom.js", "text/javascript"),
     asset!("filing.js", "text/javascript"),
     asset!("filter.js", "text/javascript"),
+    asset!("findings.js", "text/javascript"),
     asset!("freshness.js", "text/javascript"),
     asset!("listing.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
@@ -44,6 +45,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("related.js", "text/javascript"),
     asset!("roles.js", "text/javascript"),
     asset!("search.js", "text/javascript"),
+    asset!("tab.js", "text/javascript"),
     asset!("watch.js", "text/javascript"),
 ];
 
