@@ -1,9 +1,13 @@
 """Checking a brief from Python."""
 
 import asyncio
+import subprocess
+import sys
+from pathlib import Path
 
 import httpx
 import pytest
+from conftest import PROGRAM
 from console import load, seal
 
 from tidemark import ApiError, AsyncClient, Client
@@ -29,6 +33,11 @@ LIBRARY = [
 ]
 
 
+@pytest.fixture(scope="module", autouse=True)
+def has_dates(url):
+    subprocess.run([PROGRAM, "fields", "--date-field", "filed", "--url", url], check=True)
+
+
 def test_both_clients_check_a_draft_and_reopen_its_receipt(url):
     load(url, LIBRARY)
 
@@ -46,6 +55,8 @@ def test_both_clients_check_a_draft_and_reopen_its_receipt(url):
         assert HARLOW[first.quotation.source.start : first.quotation.source.end] == "applies to every officer"
         assert "every officer" in second.quotation.source.text
         assert [DRAFT[it.start : it.end] for it in checked.unchecked] == ["nothing more than that."]
+        [nameless] = client.check_brief("See 512 U.S. 100.").unchecked
+        assert (nameless.kind, nameless.reason) == ("citation", "name")
         assert client.session == checked.at
         assert asyncio.run(check_async()).citations == checked.citations
         assert client.check_brief(DRAFT, at=checked.at).citations == checked.citations
@@ -55,6 +66,14 @@ def test_both_clients_check_a_draft_and_reopen_its_receipt(url):
         assert (opened.citations, opened.withheld) == (checked.citations[2:], [1, 2])
         with pytest.raises(ApiError, match="limit"):
             client.check_brief("a" * (2**20 + 1))
+
+
+def test_a_planted_fault_of_each_kind_is_flagged_in_each_format_and_nothing_is_without_it(url):
+    planted = Path(__file__).parents[2] / "benchmarks" / "planted.py"
+    done = subprocess.run(
+        [sys.executable, planted, "--program", PROGRAM, "--url", url], capture_output=True, text=True
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
 
 
 def test_the_schema_describes_the_check(url):

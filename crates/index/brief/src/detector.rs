@@ -44,28 +44,28 @@ static CITATION: LazyLock<Regex> = LazyLock::new(|| {
         r"(?:[A-Z][A-Za-z'’]{0,9}\.|[A-Z][a-z]?[A-Z][A-Za-z]{0,4}|[0-9](?:d|nd|rd|th)|Ct|Ed|App|Supp|So)";
     let name = format!(r"(?:[A-Z][a-z]{{0,12}}~+(?:&~+)?)?{word}(?:~*(?:&~*)?{word}){{0,5}}");
     pattern(&format!(
-        r"(?-u:\b)([0-9]{{1,4}})~*({name})(?:~*\([^()]{{1,20}}\))?(?:,?~+at)?[\s*]*([0-9]+|__+|--+|—)"
+        r"(?-u:\b)([0-9]{{1,4}})\]?~*({name})(?:~*\([^()]{{1,20}}\))?(?:,?~+at)?[\s*]*([0-9]+|__+|--+|—)"
     ))
 });
 /// Abbreviations of what reports no cases.
 static NO_REPORTER: LazyLock<Regex> = LazyLock::new(|| {
     pattern(concat!(
         r"U\.?~*S\.?~*C(?:\.|A|S|$)|C\.?~*F\.?~*R|Stat|Rev\.|Cong|Reg\.|Rec\.|Code|Const|L\.~*[JQ]\.|(?:^|[a-z]\.~*)J\.|R\.~*(?:Civ|Crim|Evid|App|Bankr)",
-        r"|Sess\.|Doc|Nos?\.|ECF|Dkt|Exh?\.|Tr\.|Pub\.|Art\.|Sec\.|RCW|ILCS|NYCRR|Jur\.|C\.~*J\.~*S|Comp\.|Ann\.|Laws|Acts|Vol\.",
+        r"|Sess\.|C\.~*S\.|O\.~*S\.|Del\.~*C\.$|Doc|Nos?\.|ECF|Dkt|Exh?\.|Tr\.|Pub\.|Art\.|Sec\.|RCW|ILCS|NYCRR|Jur\.|C\.~*J\.~*S|Comp\.|Ann\.|Laws|Acts|Vol\.",
         r"|^(?:App\.|Appx\.|R\.|J\.~*A\.|JA|ROA\.?|S?ER|AA|[CR]T|RR|CR|FR|[AP]\.?M\.?|Id\.|Ibid\.|Pp?\.|St\.|Ave\.)$",
         r"|^(?:Jan|Feb|Mar|Apr|Aug|Sept?|Oct|Nov|Dec)\.$",
     ))
 });
-/// `2019-Ohio-1234`, `slip op.`, and a court with a year in parentheses.
+/// `2019-Ohio-1234`, `slip op.`, a docket number after a name, and a court with a year in parentheses.
 static OTHER_CITATION: LazyLock<Regex> = LazyLock::new(|| {
     pattern(concat!(
-        r"(?:19|20)[0-9]{2}-[A-Z][A-Za-z]{1,5}-([0-9]+)|[Ss]lip~+(op)",
-        r"|\((?:[A-Z0-9][^()]{0,20})?(?:Cir\.|[NSEWMC]\.~?D\.|D\.~?[A-Z]|Ct\.|Dept|Ch\.|U\.~?S\.)[^()a-z]?[^()]{0,30}~((?:18|19|20)[0-9]{2})\)",
+        r"(?:19|20)[0-9]{2}-[A-Z][A-Za-z]{1,5}-([0-9]+)|[Ss]lip~+(op)|\p{Lu}\p{Ll}+~*,~+(?:Case~+)?(No)\.~*[0-9:]+-[\w-]+",
+        r"|\((?:[A-Z0-9][^()]{0,20})?(?:Cir\.|[NSEWMC]\.~?D\.|D\.~?[A-Z]|Ct\.|\.~?App\.|Dept|Ch\.|U\.~?S\.)[^()a-z]?[^()]{0,30}~((?:18|19|20)[0-9]{2})\)",
     ))
 });
 static NAME: LazyLock<Regex> = LazyLock::new(|| {
     pattern(concat!(
-        r"(\S+)~+(v\.?|vs\.?|versus|VS\.)~+(?:\p{Lu}|[0-9$]|de |van )\S*|(\p{Lu}\S*)~+(v\.)~*\S+",
+        r"(\S+)~+(v\.?|vs\.?|versus|VS\.)~+(?:\p{Lu}|[0-9$]|de |van )\S*|(\p{Lu}\S*)~+(v\.)~*\S+|\p{Ll}\.?,?~+(\p{Lu}{2}\S*)~+(?:\p{Lu}\S*~+){0,6}(V\.)~+\p{Lu}{2}\S*",
         r"|()((?:[Ii]n~+[Rr]e:?|IN~+RE:?|Ex~+[Pp]arte|EX~+PARTE|Matter~+of))~+(?:the~+)?\p{Lu}\S*",
     ))
 });
@@ -75,16 +75,19 @@ static ROLE: LazyLock<Regex> = LazyLock::new(|| {
         r"(?i)(?:plaintiff|petitioner|appellant|appellee|respondent|defendant|movant|applicant)[s()]*[,.;*_]*$|^[):|]+$",
     )
 });
+static PROCEEDING: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"(?i)parte~+(?:application|communication|hearing|motion|order|relief)"));
 static SHORT_FORM: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?:^|[^\p{L}])([Ii]d\.|[Ii]bid|supra)"));
 /// One more page, note or year, and what leads to it.
 static FURTHER_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     pattern(concat!(
-        r"^(?:[ ,&*_¶\u{a0}\-–—]|\r?\n|and|at|to|et seq\.|f?nn?\.|pp?\.|pages?|notes?|slip op\.|\[\^?[0-9]{1,3}\]|[AB]\b)*",
+        r"^(?:[ ,;&*_¶\u{a0}\-–—]|\r?\n|and|at|to|et seq\.|f?nn?\.|pp?\.|pages?|notes?|slip op\.|\([a-z][a-z ]{0,20}\)|\[\^?[0-9]{1,3}\]|[AB]\b)*",
         r"(?:([0-9]+)|[(\[](?:[A-Z0-9][^()\[\]]{0,40}[ .,]|decided |en banc,? )?(1[6-9][0-9]{2}|2[0-9]{3})(?:[ ,;][^()\[\]]{0,30})?[)\]])",
     ))
 });
-static MARK: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r#"["“”„‟«»‹›「」＂]|‘‘|’’|``|''|(?:^|[\s(—:])(['‘`])[\p{L}\[.…$]"#));
+static MARK: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r#"["“”„‟«»‹›「」＂]|‘‘|’’|``|''|(?:^|[\s(—:])(['‘’`])(?:[\p{L}\[.…$]{2}|[\p{L}.] )"#)
+});
 static ITEM: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^[>\s*_]*(?:\(?(?:[0-9]{1,3}|[A-Za-z]|[ivxIVX]+)[.)]|[-•*+])\s"));
 
@@ -143,7 +146,7 @@ impl Detector<'_> {
         }
         for found in OTHER_CITATION.captures_iter(self.draft) {
             let number = found.iter().skip(1).flatten().next().expect("one must match");
-            if matches!(self.cover_at(number.start()), Cover::Unread | Cover::Name) {
+            if self.cover_at(number.start()) == Cover::Unread {
                 self.list(found.get_match().range(), Shape::Authority);
             }
         }
@@ -161,7 +164,7 @@ impl Detector<'_> {
             // It is the next volume, or counts something, as in `5 Justices`.
             let is_other = found.get(1).is_some()
                 && after.starts_with(char::is_whitespace)
-                && !["", "and", "et", "n", "nn", "fn", "to", "ff"].contains(&word);
+                && word.starts_with(char::is_uppercase);
             let lead = &near[..number.start()];
             if lead.matches('\n').count() > 1
                 || (is_other && !lead.contains("at") && self.cover_at(at + number.start()) != Cover::Layout)
@@ -182,7 +185,11 @@ impl Detector<'_> {
             let [party, sign] = [(); 2].map(|()| parts.next().expect("each form has both"));
             from = sign.end();
             let is_prose = !sign.as_str().ends_with('.') && party.as_str().starts_with(char::is_lowercase);
-            if self.cover_at(sign.start()) == Cover::Unread && !is_prose && !ROLE.is_match(party.as_str()) {
+            if self.cover_at(sign.start()) == Cover::Unread
+                && !is_prose
+                && !PROCEEDING.is_match(found.get_match().as_str())
+                && !ROLE.is_match(party.as_str())
+            {
                 self.list(found.get_match().range(), Shape::Authority);
             }
         }
@@ -261,7 +268,7 @@ impl Detector<'_> {
             let start = lines[0].as_ptr().addr() - draft.as_ptr().addr();
             let own = draft[start..start + lines.iter().map(|it| it.len()).sum::<usize>()].trim_end();
             let first = start + own.find(char::is_alphabetic).expect("it has words");
-            let is_set_off = is_marked(own) || indent(lines) >= usual + 3;
+            let is_set_off = is_marked(own) || indent(lines) >= usual + 2;
             if is_set_off && !ITEM.is_match(own) && self.cover_at(first) == Cover::Unread {
                 self.list(first..start + own.len(), Shape::Quotation);
             }

@@ -25,6 +25,14 @@ fn is_prose(words: &str) -> bool {
     words.split(' ').filter(|it| it.starts_with(char::is_lowercase)).nth(LEAST_PROSE_WORDS - 1).is_some()
 }
 
+pub struct Block {
+    pub bytes: Range<usize>,
+    /// It is set off. Any other paragraph may be the writer's own.
+    pub is_sure: bool,
+    /// A citation follows it, and another leads to it or ends it.
+    pub is_disputed: bool,
+}
+
 struct Finder<'a> {
     prose: &'a Prose,
     mentions: &'a [Mention],
@@ -65,6 +73,13 @@ impl Finder<'_> {
         starts.min()
     }
 
+    /// As `In Miranda, 384 U.S. at 444, the Court said:` does.
+    fn ends_in_its_source(&self, lead: &Paragraph) -> bool {
+        self.mentions_in(&lead.bytes).next_back().is_some_and(|it| {
+            !self.prose.text[self.mentions[it].tail_end.min(lead.bytes.end)..lead.bytes.end].contains('.')
+        })
+    }
+
     /// The blocks of a run of paragraphs. With no citation after it, each may end in its own.
     fn parts(&self, run: &[Paragraph], is_cited_after: bool) -> Vec<Range<usize>> {
         let (mut all, mut start) = (Vec::new(), run[0].bytes.start);
@@ -79,8 +94,7 @@ impl Finder<'_> {
         all
     }
 
-    /// Each with whether it is surely set off as a quotation.
-    fn all(&self) -> Vec<(Range<usize>, bool)> {
+    fn all(&self) -> Vec<Block> {
         let Prose { text, paragraphs, .. } = self.prose;
         let words = |paragraph: &Paragraph| &text[paragraph.bytes.clone()];
         let mut indents =
@@ -144,18 +158,23 @@ impl Finder<'_> {
                     || is_within(self.quotations, block.end)
                     || if is_sure { ends == [true; 2] } else { ends != [false; 2] }
             };
-            // With quotations and citations of its own, a mere indent may be the writer's.
+            // With quotations and citations of its own, a mere indent may be the writer's. The detector lists it.
             let quotes_cases = |block: &Range<usize>| {
-                !(first.is_marked || is_led || is_cited_after)
+                is_set_off
+                    && !first.is_marked
+                    && !(is_led && is_cited_after)
                     && text[block.clone()].contains(MARKS)
                     && self.mentions_in(block).any(|it| self.mentions[it].is_reported())
             };
+            let is_disputed = is_cited_after
+                && (self.closing_citation(&run[count]).is_some()
+                    || lead.is_some_and(|it| is_led && self.ends_in_its_source(it)));
             if is_block {
                 all.extend(
                     self.parts(run, is_cited_after)
                         .into_iter()
                         .filter(|it| !has_marks(it) && !quotes_cases(it))
-                        .map(|it| (it, is_sure)),
+                        .map(|bytes| Block { bytes, is_sure, is_disputed }),
                 );
             }
         }
@@ -163,7 +182,7 @@ impl Finder<'_> {
     }
 }
 
-/// In order, each with whether it is surely one. Any other paragraph may be the writer's own.
-pub fn all_in(prose: &Prose, mentions: &[Mention], quotations: &[Range<usize>]) -> Vec<(Range<usize>, bool)> {
+/// In order.
+pub fn all_in(prose: &Prose, mentions: &[Mention], quotations: &[Range<usize>]) -> Vec<Block> {
     Finder { prose, mentions, quotations }.all()
 }

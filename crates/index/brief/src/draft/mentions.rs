@@ -93,12 +93,14 @@ static JOINED_PAPER: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^(?:[0-9]+-?)?(?:ROA|J\.?A|S?ER|S?A|AA|AR|R|Appx?|Tr|[CR]T|CR|RR)[.-]?[0-9]"));
 /// Rules and states' codes may stand between two numbers, as reporters do.
 static RULES: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"Fed\.? ?R\.|R\. ?(?:Civ|Crim|Evid|App|Bankr|Ct)\.|Ct\. ?R\.|RCW|ILCS|NYCRR|ORS|MCL")
+    pattern(
+        r"Fed\.? ?R\.|R\. ?(?:Civ|Crim|Evid|App|Bankr|Ct)\.|Ct\. ?R\.|RCW|ILCS|NYCRR|ORS|MCL|C\. ?S\.|O\. ?S\.|Del\. ?C\. [0-9]",
+    )
 });
 /// What a sentence calls a law by.
 static LAW: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
-        r"§|(?-u:\b)(?:(?:[Ss]ection|Rule|Article|Title) [0-9IVX]|Act(?-u:\b)|Amendment|Clause|Constitution|statute|regulation)",
+        r"§|(?-u:\b)(?:(?:[Ss]ection|Rule|Article|Title) [0-9IVX]|(?:Act|Amendment|Clause|Constitution|statute|regulation|rule) (?:\w+ly |also )?(?:provide|state|say|read|define|require|prohibit|forbid|bar|guarantee|protect)s)",
     )
 });
 /// What stands between two citations of one decision.
@@ -211,6 +213,7 @@ fn of_citation(text: &str, place: Range<usize>) -> Option<Mention> {
     if let Some(own) = ends.find(|it| Reference::is_of_a_case(it))
         && !text[..place.start].trim_end().ends_with('§')
         && !RULES.is_match(own)
+        && !own.split(' ').nth(1).is_some_and(|it| ["AA", "CT", "ER", "JA", "RR", "RT", "SER"].contains(&it))
     {
         return Some(Mention::new(place.start..place.start + own.len(), Form::Full(own.replace('\n', " "))));
     }
@@ -246,7 +249,7 @@ fn of_word(text: &str, at: usize, word: &str) -> Option<Mention> {
         _ if PAPERS.contains(&bare) && leads_to_a_number(after) => {
             return Some(Mention {
                 is_recognised: is_cited_apart(&text[..at]),
-                ..Mention::unknown(at..at + bare.len())
+                ..Mention::unknown(with_author(text, at)..at + bare.len())
             });
         }
         _ if JOINED_PAPER.is_match(bare) => Form::Other,
@@ -294,6 +297,14 @@ fn is_cited_apart(before: &str) -> bool {
         ];
         word.contains(|it: char| !it.is_alphabetic()) || signals.contains(&word)
     })
+}
+
+/// Where the name of the paper at `at` begins, as that of `Smith Decl.` or `Pl.'s Reply` does.
+fn with_author(text: &str, at: usize) -> usize {
+    static AUTHOR: LazyLock<Regex> =
+        LazyLock::new(|| pattern(r"(?:\p{Lu}[\p{L}.]*['’]s? |(?:Pls?|Defs?|Am)\. |\p{Lu}\p{L}+ ){1,2}$"));
+    let author = AUTHOR.find_at(&text[..at], text.ceil_char_boundary(at.saturating_sub(40)));
+    author.map_or(at, |it| it.start() + if it.as_str().starts_with("See ") { "See ".len() } else { 0 })
 }
 
 /// As in `See Overstreet 170;`.
@@ -403,12 +414,22 @@ impl Mention {
     }
 
     /// Whether its name and page make up a citation of their own, unlike those of `He came to Boston at 5.`
-    fn stands_alone(&self, prose: &Prose) -> bool {
+    fn stands_alone(&self, prose: &Prose, earlier: &[Self]) -> bool {
+        let words = |it: &Self| it.name.as_ref().map(|name| &prose.text[name.bytes.clone()]);
+        let is_known = || {
+            earlier
+                .iter()
+                .rev()
+                .take(64)
+                .filter_map(words)
+                .any(|name| words(self).is_some_and(|own| name.contains(own)))
+        };
         let (lead, _) = signal_before(&prose.text, self.bytes.start);
         let before = prose.text[..lead].trim_end();
         self.name.is_some()
             && self.pin.is_some()
             && (lead < self.bytes.start
+                || is_known()
                 || prose.begins_sentence(lead)
                 || before.ends_with([';', '(', '.', '"', '”']))
             && !prose.text[self.bytes.end..]
@@ -485,7 +506,7 @@ pub fn all_in(prose: &Prose) -> (Vec<Mention>, Vec<usize>, Vec<Name>) {
             let firm = all.iter().rev().take(4).find(|last| last.form != Form::Other);
             mention.name = names::before(prose, firm.map_or(0, |last| last.bytes.end), start);
             mention.bytes.start = mention.name.as_ref().map_or(start, |name| name.bytes.start);
-            if is_bare_page && !mention.stands_alone(prose) {
+            if is_bare_page && !mention.stands_alone(prose, &all) {
                 continue;
             }
             if mention.name.is_some() {

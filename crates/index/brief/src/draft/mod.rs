@@ -134,7 +134,10 @@ impl Account<'_> {
     fn mention(&mut self, place: usize, mention: &Mention) {
         match (&self.read[place].meaning, &mention.form) {
             (Meaning::Case(_), _) => {
-                mention.name.iter().for_each(|name| self.cover(&name.bytes, Cover::Name));
+                mention
+                    .name
+                    .iter()
+                    .for_each(|name| self.cover(&(name.bytes.start..mention.core.start), Cover::Name));
                 mention.year.iter().for_each(|year| self.cover(&year.1, Cover::Case));
                 self.cover(&(mention.core.start..mention.bytes.end), Cover::Case);
             }
@@ -180,7 +183,10 @@ impl Account<'_> {
             };
             let inside = mentions.partition_point(|it| it.core.start < marked.start)
                 ..mentions.partition_point(|it| it.core.start < marked.end);
-            let is_other = is_other && !mentions[inside].iter().any(Mention::is_reported);
+            // A lost mark can join a quotation to later paragraphs, which are no part of it.
+            let is_whole = words.split('\n').skip(1).all(|it| it.starts_with(quotes::MARKS))
+                || !prose.text[marked.clone()].starts_with(quotes::MARKS);
+            let is_other = is_other && is_whole && !mentions[inside].iter().any(Mention::is_reported);
             self.list(&bytes, if is_other { Unchecked::OtherSource } else { Unchecked::Quotation });
             return 0;
         };

@@ -73,6 +73,9 @@ const LEADS: &[&str] = &[
 const ORDINALS: &[&str] = &["first", "second", "third", "fourth", "fifth", "further", "instead", "next"];
 /// With a comma, these end the words before a name: `under the Sherman Act, Smith v. Jones`.
 const LAWS: &[&str] = &["act", "amendment", "amendments", "clause", "clauses", "constitution"];
+/// After `Ex Parte`, these make no case's name.
+const PROCEEDINGS: &[&str] =
+    &["application", "communication", "communications", "hearing", "motion", "order", "relief"];
 /// A party has a comma before these.
 const ENDINGS: &[&str] = &[
     "co", "corp", "et", "etc", "inc", "jr", "l.l.c", "l.p", "llc", "llp", "lp", "ltd", "n.a", "p.c", "s.a",
@@ -221,15 +224,21 @@ fn versus(prose: &Prose, before: &[Token<'_>], second: Range<usize>) -> Option<N
 static BETWEEN: LazyLock<Regex> = LazyLock::new(|| {
     pattern(concat!(
         r"(?:, (?:(?:Case|Civ\.|Civil|Civ\. A\.|Civil Action|C\.A\.) )?Nos?\.(?:,? [A-Z]{0,4}\.?[\w:()–-]*[0-9][\w:()–-]*| [A-Z]\w{0,4}\.?)+)?",
-        r#"(?: \((?:hereinafter,? )?["“][^()]*\)| \(hereinafter [^()]*\)| \(\w+ [IVX]+\))?"#,
-        r"(?:,? \((?:[^()]*[ .])?([0-9]{4})\))?[, ]*(?:supra)?[, \n]*[(\[]?$",
+        r#"(?: \((?:hereinafter,? )?["“][^()]*\)| \(hereinafter [^()]*\)| \((?<short>\w+) [IVX]+\))?"#,
+        r"(?:,? [(\[](?:[^()]*[ .])?(?<year>[0-9]{4})[)\]])?[, ]*(?:supra)?[, \n]*[(\[]?$",
     ))
 });
 
 /// The end of the name that leads to what follows this text, and the bytes of a year between the two.
 pub fn name_end(text: &str) -> (usize, Option<Range<usize>>) {
     let found = BETWEEN.captures_at(text, text.ceil_char_boundary(text.len().saturating_sub(120)));
-    found.map_or((text.len(), None), |it| (it.get_match().start(), it.get(1).map(|year| year.range())))
+    // The name in `(Venn II)` must be a party's.
+    let is_own = |short: regex::Match<'_>| {
+        text[text.ceil_char_boundary(short.start().saturating_sub(PARTY_BYTES))..short.start()]
+            .contains(short.as_str())
+    };
+    let found = found.filter(|it| it.name("short").is_none_or(is_own));
+    found.map_or((text.len(), None), |it| (it.get_match().start(), it.name("year").map(|year| year.range())))
 }
 
 /// The name that leads to the citation at `citation`, and begins at `floor` or later.
@@ -307,7 +316,8 @@ pub fn within(prose: &Prose, bytes: Range<usize>) -> impl Iterator<Item = Name> 
         let end = last.start + last.text.trim_end_matches([',', ';', ':', ')']).len();
         let has_capital = !text[start..].starts_with(char::is_lowercase);
         let Some(written) = found.get(1) else {
-            let given = GivenName::of_matter(&text[start..end]).filter(|_| has_capital)?;
+            let given = GivenName::of_matter(&text[start..end])
+                .filter(|_| has_capital && !party[0].is(PROCEEDINGS))?;
             return Some(Name { bytes: sign..end, given, is_full: true });
         };
         let before = tokens_before(text, bytes.start, sign);

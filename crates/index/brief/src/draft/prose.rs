@@ -104,6 +104,7 @@ impl Prose {
         // The last place at which a line began: in the prose, and with its indent and mark.
         let mut line = (0, 0, false);
         let (mut breaks, mut must_break) = (Vec::<(usize, usize, bool)>::new(), false);
+        let (mut line_ends, mut is_in_block) = (0, false);
         for (at, character) in draft.char_indices() {
             let point = sheet.points[at];
             while asides.next_if(|run| run.end <= at).is_some() {}
@@ -112,6 +113,7 @@ impl Prose {
             match character {
                 '\n' | '\r' | '\x0c' | PARAGRAPH_END => {
                     must_break |= character == PARAGRAPH_END;
+                    line_ends += usize::from(character == '\n');
                     (has_space, has_line_end, indent, is_marked) = (true, true, 0, false);
                 }
                 _ if character.is_whitespace() => {
@@ -139,6 +141,16 @@ impl Prose {
                     if is_first {
                         // Markdown lets a block's sentence run on with no mark.
                         must_break |= if is_marked { !line.2 } else { line.2 && !character.is_lowercase() };
+                        // An indent begins a block after a colon or in mid-sentence, and the margin ends it.
+                        let is_further_in =
+                            indent >= line.1 + 2 && (prose.text.ends_with(": ") || line_ends > 1);
+                        let is_back = is_in_block
+                            && indent < line.1
+                            && prose.text.trim_end_matches([' ', '"', '”', ')']).ends_with('.');
+                        must_break |= is_further_in || is_back;
+                        is_in_block = (is_in_block && indent >= line.1)
+                            || (is_further_in && (line_ends == 1 || !character.is_uppercase()));
+                        line_ends = 0;
                         line = (prose.text.len(), indent, is_marked);
                     }
                     let has_aside_first = has_aside;

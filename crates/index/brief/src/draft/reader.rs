@@ -278,7 +278,8 @@ impl Reader<'_> {
         let start = self.mentions[place].bytes.start;
         let before = |at: usize, paragraphs: usize| {
             let first = (0..paragraphs).fold(at, |at, _| self.prose.paragraph_start(at.saturating_sub(1)));
-            self.loose_names_in(first.max(self.last_citation_end(at)), at)
+            let note_start = self.prose.note_at(at).map_or(0, |note| self.prose.notes[note].words.start);
+            self.loose_names_in(first.max(note_start).max(self.last_citation_end(at)), at)
         };
         let call = self.note_of(place).map(|note| self.prose.notes[note].call);
         let names = match call {

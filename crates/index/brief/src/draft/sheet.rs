@@ -33,7 +33,9 @@ static MARKUP: LazyLock<Vec<(Regex, &str)>> = LazyLock::new(|| {
         (r"(‘‘|«[ \u{a0}]?)", "“"),
         (r"(’’|[ \u{a0}]?»)(?:[^’]|$)", "”"),
         (r"(?:^|[^`])(``)[^`]", "“"),
-        (r"('')", "\""),
+        (r"(''|&quot;|″)", "\""),
+        (r"(&ldquo;)", "“"),
+        (r"(&rdquo;)", "”"),
         // The cells of a table's row are read as one citation.
         (r"(?m)^[ \t]*(\|)", NEW_PARAGRAPH),
         (r"(?m)([ \t]*\|)[ \t]*\r?$", NEW_PARAGRAPH),
@@ -53,6 +55,10 @@ static MARKUP: LazyLock<Vec<(Regex, &str)>> = LazyLock::new(|| {
 });
 static RULE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"(?m)^[ \t]*(?:—{6,}[ \t]*\r?\n|([_–-]{6,})\s*\n[ \t]*[0-9]{1,3}[ \t]+[A-Z])"));
+/// Begins a page of a slip opinion, whose text may have no form feeds.
+static SLIP_HEAD: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r"(?m)^[ \t]*(?:Cite as: [0-9]|[0-9]{1,3} {3,}[A-Z]{2}[^a-z\n]*(?:v\.[^a-z\n]*)?$)")
+});
 static PAGE_LABEL: LazyLock<Regex> =
     LazyLock::new(|| pattern(r#"(?m)^[ \t>]*([0-9]{1,3})\s*([\p{Lu}"“(\[].?)"#));
 static CALL: LazyLock<Regex> = LazyLock::new(|| {
@@ -107,12 +113,12 @@ impl Editor<'_> {
     fn pages(&mut self) -> Vec<Range<usize>> {
         let draft = self.draft;
         let (mut bodies, mut feet, mut start, mut last_number) = (Vec::new(), Vec::new(), 0, 0);
-        for footer in running_footers(draft) {
+        let has_feeds = draft.contains('\x0c');
+        let heads = SLIP_HEAD.find_iter(draft).map(|it| it.start()).chain([draft.len()]);
+        for footer in if has_feeds { running_footers(draft) } else { heads.map(|at| at..at).collect() } {
             let page = start..footer.start;
             start = footer.end;
-            let rule = RULE
-                .captures(&draft[page.clone()])
-                .filter(|it| it.get(1).is_none() || draft.contains('\x0c'));
+            let rule = RULE.captures(&draft[page.clone()]).filter(|it| it.get(1).is_none() || has_feeds);
             let rule = rule
                 .map(|it| (page.start + it.get_match().start(), it.get(1).unwrap_or(it.get_match()).end()));
             let Some((end, foot)) = rule.filter(|it| page.end - it.0 <= MOST_NOTE_BYTES) else {

@@ -2,7 +2,13 @@
 
 use std::ops::Range;
 
-use super::{blocks, mentions::Mention, prose::Prose};
+use foldhash::HashSet;
+
+use super::{
+    blocks::{self, Block},
+    mentions::Mention,
+    prose::Prose,
+};
 
 /// Longer ones first. The others say that the authority is not the source of what precedes.
 const SIGNALS: [(&str, Signal); 12] = [
@@ -45,6 +51,8 @@ pub struct Outline<'a> {
     pub mentions: &'a [Mention],
     /// Where the writer's sentences speak of a statute or a rule, in order.
     laws: &'a [usize],
+    /// The words of the cited cases' names, less those that any sentence may have.
+    parties: HashSet<&'a str>,
     /// With their marks, and in order.
     pub quotations: Vec<Range<usize>>,
     /// For each mention, the one in whose parentheses or later history it stands.
@@ -53,8 +61,8 @@ pub struct Outline<'a> {
     own: Vec<usize>,
     /// Where the writer's own sentences begin.
     sentences: Vec<usize>,
-    /// Where the blocks begin that may be the writer's own words, in order.
-    unsure_blocks: Vec<usize>,
+    /// In order.
+    blocks: Vec<Block>,
 }
 
 /// Where the signal before `at` begins, and which it is.
@@ -118,13 +126,20 @@ impl<'a> Outline<'a> {
         mut quotations: Vec<Range<usize>>,
     ) -> Self {
         let blocks = blocks::all_in(prose, mentions, &quotations);
-        let unsure_blocks = blocks.iter().filter(|it| !it.1).map(|it| it.0.start).collect();
-        let blocks = Vec::from_iter(blocks.into_iter().map(|it| it.0));
-        quotations.retain(|inner| !is_within(&blocks, inner.start + 1));
-        quotations.extend(blocks);
+        let places = Vec::from_iter(blocks.iter().map(|it| it.bytes.clone()));
+        quotations.retain(|inner| !is_within(&places, inner.start + 1));
+        quotations.extend(places);
         quotations.sort_by_key(|quotation| quotation.start);
+        let names = mentions.iter().filter(|it| it.is_reported()).filter_map(|it| it.name.as_ref());
+        let words = names.flat_map(|it| prose.text[it.bytes.clone()].split(|it: char| !it.is_alphabetic()));
+        let is_telling = |word: &&str| {
+            word.len() > 2
+                && word.starts_with(char::is_uppercase)
+                && !["The", "State", "States", "United"].contains(word)
+        };
+        let parties = words.filter(is_telling).collect();
         let (owners, own, sentences) = Default::default();
-        let mut outline = Self { prose, mentions, laws, quotations, owners, own, sentences, unsure_blocks };
+        let mut outline = Self { prose, mentions, laws, parties, quotations, owners, own, sentences, blocks };
         let (quotations, owners) = (&outline.quotations, &mut outline.owners);
         let mut open = Vec::<usize>::new();
         for (place, mention) in mentions.iter().enumerate() {
@@ -206,7 +221,7 @@ impl<'a> Outline<'a> {
         places.enumerate().any(|(count, place)| count >= MOST_NEIGHBOURS || is_case(place))
     }
 
-    /// Whether its sentence speaks of a court or cites a case, or a citation of one follows that sentence.
+    /// Whether its sentence speaks of a court, or names or cites a case, or a citation of one follows that sentence.
     pub fn may_quote_case(&self, quotation: &Range<usize>, is_case: impl Fn(usize) -> bool) -> bool {
         let (text, sentence) = (&self.prose.text, self.sentence_around(quotation));
         let lead = &text[text.ceil_char_boundary(quotation.start.saturating_sub(400)).max(sentence.start)
@@ -218,6 +233,7 @@ impl<'a> Outline<'a> {
         });
         let end = self.sentences_in(sentence.end + 2..text.len()).first().copied().unwrap_or(text.len());
         ["Court", " held", " v. "].iter().any(|it| lead.contains(it))
+            || lead.split(|it: char| !it.is_alphabetic()).any(|word| self.parties.contains(word))
             || Self::has_case(
                 self.own_in(sentence.start..if is_cited_after { end } else { sentence.end }),
                 is_case,
@@ -269,8 +285,19 @@ impl<'a> Outline<'a> {
         let split = own.partition_point(|&place| mentions[place].bytes.start < quotation.start);
         let mut around = std::iter::successors(own[..split].last().copied(), |&place| owners[place]).take(16);
         if let Some(owner) = around.clone().find(|&place| quotation.start < mentions[place].tail_end) {
+            // It may have a citation of its own in that parenthesis.
+            let is_its_own = |&next: &usize| {
+                text.get(quotation.end..mentions[next].bytes.start)
+                    .is_some_and(|gap| gap.trim_matches([' ', ',']).is_empty())
+            };
+            let owner = own.get(split).copied().filter(is_its_own).unwrap_or(owner);
             return Some(Source { mention: self.first_parallel(owner), is_sure: true, is_direct: true });
         }
+        let block = self
+            .blocks
+            .binary_search_by_key(&quotation.start, |it| it.bytes.start)
+            .ok()
+            .map(|it| &self.blocks[it]);
         let is_beside =
             |&place: &usize| prose.note_at(mentions[place].bytes.start) == prose.note_at(quotation.start);
         let earlier = around
@@ -278,7 +305,7 @@ impl<'a> Outline<'a> {
             .filter(|&place| self.sentences_in(mentions[place].tail_end..quotation.start).is_empty());
         let earlier = earlier.filter(is_beside).map(|it| Source {
             mention: self.first_parallel(it),
-            is_sure: is_long && self.unsure_blocks.binary_search(&quotation.start).is_err(),
+            is_sure: is_long && block.is_none_or(|it| it.is_sure),
             is_direct: false,
         });
 
@@ -289,7 +316,8 @@ impl<'a> Outline<'a> {
         let (lead, signal) = signal_before(text, mentions[next].bytes.start);
         let gap = quotation.end..lead.max(quotation.end);
         let is_adjacent = is_wordless(&text[gap.clone()]);
-        let is_sure = signal != Signal::Other && (is_adjacent || is_long);
+        let is_sure =
+            signal != Signal::Other && (is_adjacent || is_long) && block.is_none_or(|it| !it.is_disputed);
         let later = Source { mention: next, is_sure, is_direct: is_adjacent && signal == Signal::None };
         match self.sentences_in(gap.clone()).first() {
             Some(&start) if !is_wordless(&text[start..gap.end]) => earlier,

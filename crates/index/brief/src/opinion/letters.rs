@@ -54,7 +54,13 @@ pub fn interruptions(text: &str) -> Vec<Range<usize>> {
         // The inner piece of `sh[oul]d` is marked too.
         let is_piece = text[..word.start].ends_with(['[', ']', '\'', '’'])
             && word.text.bytes().all(|it| it.is_ascii_lowercase());
-        if marks.has(Mark::Aside) && !is_piece {
+        let is_call = word.text.len() <= 3
+            && word.text.bytes().all(|it| it.is_ascii_digit())
+            && text[word.end..].starts_with(']')
+            && text[..word.start]
+                .strip_suffix('[')
+                .is_some_and(|it| it.ends_with(|last: char| last.is_alphabetic() || ",.;:".contains(last)));
+        if (marks.has(Mark::Aside) && !is_piece) || is_call {
             all.push(word.start..word.end);
         }
     }
@@ -172,6 +178,8 @@ impl Letters {
             "," if is_in_number && digits == 3 => return Gap::None,
             "" => return Gap::None,
             _ if is_in_number => return Gap::Space,
+            // `i. e.` is `i.e.`
+            ". " if self.gaps.last() != Some(&Gap::None) && rest.get(1..2) == Some(".") => return Gap::Loose,
             signs if signs.contains('\n') && signs.trim().is_empty() => return Gap::Loose,
             signs => {
                 let is_hyphen = signs.starts_with(['-', '‐', '‑', '\u{ad}', '¬', '\u{2}', '\u{fffe}']);

@@ -19,6 +19,8 @@ const OMITTED_WORDS: [usize; 5] = [30, 30, 80, 200, 1500];
 const ENDING_LETTERS: usize = 8;
 /// Leaving out a `not` within so few words of the quoted ones turns their sense round.
 const FEW_WORDS: usize = 3;
+/// Of its sentence, after a negation.
+const NEGATED_WORDS: usize = 15;
 /// No more of one sentence are looked at.
 const SENTENCE_WORDS: usize = 60;
 /// A `[not]` takes the place of a negation in its sentence, no further back than this many letters.
@@ -303,23 +305,31 @@ impl Search<'_> {
         if !joint.has_ellipsis {
             let [before, after] = [self.clause_before(hidden.start, 1), self.clause_after(hidden.end, 1)]
                 .map(|it| self.letters.words(it).next());
-            let is_a_name = before.is_some_and(|it| is_place_of_a_name(it, after));
+            let first = self.letters.words(self.clause_before(hidden.start, 2)).next();
+            let is_a_name = before.is_some_and(|it| is_place_of_a_name(it, after))
+                || (after.is_some()
+                    && first.is_some_and(|it| {
+                        [&b"a"[..], b"an", b"the"].contains(&it) && is_place_of_a_name(it, after)
+                    }));
             let is_of_citation = || {
-                given.is_empty() && !hidden.is_empty() && is_citation(self.between(hidden.start, hidden.end))
+                {
+                    let written = || self.between(hidden.start, hidden.end);
+                    // As `[the statute]` is of `§ 244(c)`.
+                    let is_section = || {
+                        written().trim_start().starts_with('§')
+                            && !written().trim_matches([' ', '§']).contains(' ')
+                            && !given.iter().any(|it| is_weighty(it))
+                    };
+                    !hidden.is_empty() && ((given.is_empty() && is_citation(written())) || is_section())
+                }
             };
             return may_stand_for(&given, &self.written_words(hidden.clone()), is_a_name) || is_of_citation();
         }
-        // What is left out of the two sentences that it touches.
-        let [head, tail] = [
-            self.sentence_after(hidden.start, SENTENCE_WORDS),
-            self.sentence_before(hidden.end, SENTENCE_WORDS),
-        ];
-        let is_one_sentence = head.end >= hidden.end;
-        let near = if is_one_sentence {
-            self.negations(hidden.clone())
-        } else {
-            self.negations(self.sentence_after(hidden.start, FEW_WORDS)) + self.negations(tail)
-        };
+        // A negation reaches further forwards than back.
+        let [head, tail] =
+            [self.sentence_after(hidden.start, FEW_WORDS), self.sentence_before(hidden.end, NEGATED_WORDS)];
+        let tail = tail.start.max(hidden.start)..tail.end;
+        let near = self.negations(head.start..head.end.min(tail.start)) + self.negations(tail);
         let words = Vec::from_iter(self.letters.words(hidden.clone()).take(SENTENCE_WORDS));
         let is_short = words.len() <= FEW_WORDS + given.len();
         near <= joint.negations

@@ -15,6 +15,7 @@ const WEIGHTY: &str = "absent after against all almost always alone before billi
     should six sixteen sixty solely some sometimes ten thirteen thirty thousand three twelve twenty twice two unless until usually whether";
 /// These begin the name of a person or a thing.
 const DETERMINERS: &str = "a an any her his its my one our said such that the their these this those your";
+const PRONOUNS: &str = "he her him his it its she their them they";
 /// A writer swaps these to fit a sentence to a new one.
 const LIGHT: &str = "a accused act also am an and appellant appellee are as at be been being but by claimant court defendant did do does \
     for from government had has have he her here herself him himself his however i in is it its itself man me my of on one our person \
@@ -96,8 +97,11 @@ pub fn may_stand_for(given: &[&[u8]], hidden: &[(&[u8], bool)], is_a_name: bool)
         given.iter().all(|word| !is_weighty(word) || hidden.iter().any(|it| is_same_word(it.0, word)))
             && hidden.iter().all(|it| !is_weighty(it.0) || is_given(it.0));
     let is_a_thing = |first: Option<&[u8]>| first.is_some_and(|it| is_one_of!(it, DETERMINERS));
-    let is_a_name =
-        is_a_name || (is_a_thing(given.first().copied()) && is_a_thing(hidden.first().map(|it| it.0)));
+    let is_a_name = is_a_name
+        || ((is_a_thing(given.first().copied()) || matches!(given, [only] if is_one_of!(*only, PRONOUNS)))
+            && hidden.first().is_some_and(|it| is_a_thing(Some(it.0)) || it.0.ends_with(b"'s")));
+    let adds_adverb =
+        given.iter().any(|word| word.ends_with(b"ly") && !hidden.iter().any(|it| is_same_word(it.0, word)));
     // As `lawful` is of `unlawful`.
     let is_opposite = |&(word, _): &(&[u8], bool)| {
         given
@@ -110,6 +114,7 @@ pub fn may_stand_for(given: &[&[u8]], hidden: &[(&[u8], bool)], is_a_name: bool)
         has_capital || is_light(word) || is_negation(word) || is_given(word)
     };
     keeps_weight
+        && !adds_adverb
         && !hidden.iter().any(is_opposite)
         && ((is_a_name && !given.is_empty()) || hidden.iter().all(is_kept))
 }

@@ -223,6 +223,8 @@ impl Server {
 
     /// Checks each case citation of a draft: that the case is in the library under that name, has the quoted words, and has
     /// them on the cited page. Run it on anything that you write with citations. `start` and `end` count code points.
+    /// Whatever `unchecked` lists was not tested, even within a citation that is `found`: do not call it verified. A quotation is
+    /// the court's own only if its `part` is `majority`.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn check_brief(
         &self,

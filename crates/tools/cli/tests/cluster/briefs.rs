@@ -67,7 +67,7 @@ async fn each_citation_quotation_and_page_of_a_draft_is_judged() {
     assert_eq!(each(&odd, "/other_year"), json!([null, null, null, 1994]));
     let both = ["/quotation/status", "/other_quotations/0/status"].map(|it| each(&odd, it)[0].clone());
     assert_eq!(
-        (both, &odd["unchecked"][0]["kind"]),
+        (both, &odd["unchecked"].as_array().unwrap().last().unwrap()["kind"]),
         ([json!("not_found"), json!("found")], &json!("quotation"))
     );
 
@@ -85,6 +85,55 @@ async fn each_citation_quotation_and_page_of_a_draft_is_judged() {
     assert_says(&desk.run(&cluster, "check-brief draft.txt --strict").await.unwrap_err(), &["4 citations"]);
     std::fs::write(desk.path().join("draft.pdf"), "%PDF-1.7").unwrap();
     assert_says(&desk.run(&cluster, "check-brief draft.pdf").await.unwrap_err(), &["cut short"]);
+}
+
+#[tokio::test]
+async fn strict_passes_only_what_was_tested_and_the_command_says_whose_words_are_quoted() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let partial =
+        "JUSTICE STAHL, concurring in part and dissenting in part.\n\nThe entry was an outrage to us all.";
+    let captioned = "ELECTRICAL FITTINGS CORP.\nv.\nTHOMAS & BETTS CO.\n\nWe affirm.";
+    let others = [
+        case("partial", "Doe v. Roe", &["500 U.S. 1"], partial),
+        case("captioned", "Electrical Corp. v. Thomas Co.", &["307 U.S. 241"], captioned),
+    ];
+    let session = cluster.load(&[&library()[..], &others].concat()).await;
+    check(&cluster, json!({"session": session})).await;
+    let strictly = async |draft: &str| {
+        std::fs::write(desk.path().join("draft.txt"), draft).unwrap();
+        desk.run(&cluster, "check-brief draft.txt --strict").await
+    };
+    let sound = "“The entry was an outrage.” Doe v. Roe, 500 U.S. 1 (1994). “The door was forced at night.” JA 12. \
+        See Electrical Fittings Corp. v. Thomas & Betts Co., 307 U.S. 241.";
+    assert_says(
+        &strictly(sound).await.unwrap(),
+        &["part unknown", "a quotation of no case", "0 places not checked"],
+    );
+    for untested in [
+        "See Varghese v. China Southern, Case No. 22-1461 (S.D.N.Y. 2023).",
+        "See Harlow v. Venn, 114 S. Ct. 2000, 9999 (1994).",
+        "See Electrical Fixtures Corp. v. Thomas Co., 307 U.S. 241.",
+    ] {
+        assert_says(&strictly(untested).await.unwrap_err(), &["could not check 1 place"]);
+    }
+}
+
+#[tokio::test]
+async fn a_case_may_have_one_filing_for_each_opinion() {
+    let cluster = Cluster::start().await;
+    let opinion = |judge: u32| {
+        let (page, filler) = (239 + 10 * judge, "So it is. ".repeat(60 - 10 * judge as usize));
+        let text =
+            format!("{filler} *{page} So. *{} Principle {judge} forbids it. *{} So.", page + 1, page + 2);
+        case(&format!("opinion{judge}"), "Furlong v. Georgia", &["408 U.S. 238"], &text)
+    };
+    let session = cluster.load(&Vec::from_iter((0..5).map(opinion))).await;
+    let text = "“Principle 4 forbids it.” Furlong v. Georgia, 408 U.S. 238, 280. See id. at 250.";
+    let answer = check(&cluster, json!({"text": text, "session": session})).await;
+    assert_eq!(
+        (each(&answer, "/quotation/status"), each(&answer, "/pin")),
+        (json!(["found", null]), json!([null, null]))
+    );
 }
 
 #[tokio::test]

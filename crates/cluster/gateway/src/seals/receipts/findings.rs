@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_api::{CheckedCitation, OpenedReceipt, Unchecked, UncheckedKind};
+use tidemark_api::{CheckedCitation, OpenedReceipt, Unchecked, UncheckedKind, UncheckedReason};
 
 use super::contents::Findings;
 
@@ -22,6 +22,18 @@ pub fn add_findings(opened: &mut OpenedReceipt, (citations, mut unchecked): Find
         it.kind == UncheckedKind::Citation && before.last().is_some_and(|citation| it.end <= citation.end)
     };
     unchecked.retain(|it| !is_of_withheld(it));
+    // A reason tells what a filing has, and a name is in doubt only beside a filing that is not among the hits.
+    if is_from_beyond || !withheld.is_empty() {
+        let is_of_shown = |it: &Unchecked| {
+            let before = &citations[..citations.partition_point(|citation| citation.start <= it.start)];
+            before.last().is_some_and(|citation| it.end <= citation.end)
+        };
+        unchecked.retain(|it| !is_from_beyond || it.reason != Some(UncheckedReason::Name) || is_of_shown(it));
+        unchecked
+            .iter_mut()
+            .filter(|it| it.may_be_of_a_case() && !is_of_shown(it))
+            .for_each(|it| it.reason = None);
+    }
     let quotations = withheld.iter().flat_map(CheckedCitation::quotations);
     unchecked.extend(quotations.map(|it| Unchecked {
         start: it.start,
