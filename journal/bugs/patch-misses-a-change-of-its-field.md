@@ -12,10 +12,11 @@ The gateway took a row for untouched if its stamp was low, and otherwise compare
 
 ## Fix
 The gateway compares the row's versions at the patch's first commit and now, on first attempts too. Where they differ it halves the span until it has every version between, which needs no new message.
+From level 8 on, the shards also give the commit in which a row was born. That still tells once the first commit has expired.
 The clients now always take a new stamp. A patch after its revision's delete is refused.
 
 ## Test
 `patches::a_patch_sees_a_change_of_its_field_that_has_an_older_stamp_or_was_set_back`. `no_field_goes_back_while_nodes_fail` no longer lets a patch fail.
 
 ## Cost
-Each batch of patches makes one more look-up. Each write of its filings since it began adds up to a dozen, which filings share and which run eight at a time.
+At level 7, each batch of patches makes one more look-up. Each write of its filings since it began adds up to a dozen, which filings share and which run eight at a time.

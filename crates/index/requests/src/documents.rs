@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, Revision, Settled, View,
+    Commit, CommitStamp, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, Revision, Settled, Since, View,
 };
 use tidemark_text::{Query, Snippet};
 use tidemark_vector::Vectors;
@@ -82,6 +82,8 @@ pub struct Standing {
     pub stays_withheld: Revision,
     /// Its settlements through the view's keyword commit, unless it is deleted for ever.
     pub settled: Vec<Settled>,
+    /// The commit in which the keyword index got its row, or 0. No writer has put it since.
+    pub text_born: Since<8, Commit>,
 }
 
 impl Standing {

@@ -46,7 +46,7 @@ impl Span {
 }
 
 /// Has an entry for each row that has been written since `first`, as clients count. `rows` are as they are at `now`.
-/// `is_restamped` says whether a row's stamp is `first` or higher.
+/// `is_restamped` says whether a row's stamp is `first` or higher. Before level 8, only that tells once the commit has expired.
 pub async fn since(
     services: &Services,
     first: Commit,
@@ -57,13 +57,17 @@ pub async fn since(
     let numbering = services.views.numbering();
     let at = numbering.inner(Index::Keyword, first);
     if numbering.outer(Index::Keyword, at) == first {
-        let rows = Vec::from_iter(rows.iter().map(|(key, now)| (*key, version(now))));
+        let may_be_new = rows.iter().filter(|(_, now)| !(Commit(1)..=at).contains(&now.text_born.0));
+        let rows = Vec::from_iter(may_be_new.map(|(key, now)| (*key, version(now))));
         match search(services, [at.min(now), now], rows).await {
             Err(error) if error.code == ErrorCode::ViewExpired => {}
             found => return found,
         }
     }
-    let written = rows.iter().zip(is_restamped).filter(|(_, is_restamped)| **is_restamped);
+    let written = rows
+        .iter()
+        .zip(is_restamped)
+        .filter(|((_, now), is_restamped)| **is_restamped || now.text_born.0 > at);
     Ok(written.map(|((key, _), _)| (*key, Earlier::Unknown)).collect())
 }
 

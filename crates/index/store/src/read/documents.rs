@@ -1,7 +1,7 @@
 //! Requests that name their documents.
 
 use bytes::Bytes;
-use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, View};
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, PutStamp, PutVersion, Since, View};
 use tidemark_fields::values_of;
 use tidemark_keyword::{KeywordSegment, unpack_text};
 use tidemark_requests::{
@@ -246,6 +246,7 @@ impl Store {
                     sealed: document.sealed(&view.seals),
                     deleted: PerIndex::from_fn(|index| document.deleted(index, view.seals[index])),
                     held: held.map(|version| version.map(|it| it.revision())),
+                    text_born: Since(held.keyword.map(|it| it.born()).unwrap_or_default()),
                     stamps: held.map(|version| version.map(|it| it.stamp).unwrap_or_default()),
                 }
             };
