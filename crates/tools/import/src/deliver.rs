@@ -32,8 +32,8 @@ use crate::{
     resume,
 };
 
-/// Each waits some tens of milliseconds for its commit to become readable. This also bounds the memory.
-const BATCHES_IN_FLIGHT: usize = 8;
+/// Each waits some tens of milliseconds for its texts to become readable, and as long for its vectors. This also bounds the memory.
+const BATCHES_IN_FLIGHT: usize = 16;
 /// A redaction waits for no more lag than this in a vector index before it seals its texts.
 const SHORT_LAG_MS: u64 = 1000;
 
@@ -236,7 +236,7 @@ impl Import {
         Ok(outcome)
     }
 
-    /// Text goes first where it was compared with the cluster: if another writer's won, so must its vectors.
+    /// Text goes first: if another writer's won, so must its vectors.
     async fn save(
         &self,
         loader: &Arc<Loader>,
@@ -269,7 +269,9 @@ impl Import {
         let save_texts =
             async |texts| self.write(loader, Index::Keyword, texts, &HashSet::new(), batch).await;
         let (mut parts, vectors) = if batch.compared.is_empty() {
-            tokio::try_join!(save_texts(texts), save_vectors(&[]))?
+            let parts = save_texts(texts).await?;
+            let vectors = save_vectors(&lost_in(&parts)).await?;
+            (parts, vectors)
         } else {
             let held = read().await?;
             stop_at(&compared.changed(&held))?;
@@ -280,7 +282,7 @@ impl Import {
             let mut lost = if new.is_empty() { Vec::new() } else { compared.changed(&read().await?) };
             let parts = save_texts(texts.into_iter().filter(|op| !lost.contains(&op.id)).collect()).await?;
             lost.extend(compared.changed(&read().await?));
-            let vectors = save_vectors(&lost).await?;
+            let vectors = save_vectors(&[lost.clone(), lost_in(&parts)].concat()).await?;
             stop_at(&lost)?;
             (parts, vectors)
         };
@@ -355,6 +357,10 @@ impl Import {
             self.progress.suspend(|| (self.tell)(remark.to_string()));
         }
     }
+}
+
+fn lost_in(parts: &[(Index, u64, Loaded)]) -> Vec<String> {
+    parts.iter().flat_map(|(.., loaded)| loaded.lost.clone()).collect()
 }
 
 impl Outcome {

@@ -6,9 +6,11 @@
 //!
 //! Nothing says which text the other vectors were made of, and a correction may have kept its revision. So a *renewal* makes them all
 //! again, a few between each two rounds, and the watermark waits for its end.
+//!
+//! A changed filing is encoded even if its text looks the same as before, since another writer may have put other vectors meanwhile.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     fs, io,
     path::PathBuf,
     time::{Duration, Instant},
@@ -24,7 +26,7 @@ use tidemark_client::{
         WriteRequest,
     },
 };
-use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision};
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision, Timestamp};
 use tidemark_import::Encode;
 
 use super::{
@@ -46,7 +48,9 @@ const TEXTS_A_READ: usize = 100;
 const TEXT_BYTES_PER_THREAD: usize = 32 << 10;
 /// New filings wait for so many of a renewal's.
 const RENEWED_AT_ONCE: usize = 32;
-/// 64 MB for a round.
+/// A writer that has sent no watermark holds nothing back, so a new one begins with this, which vouches for nothing.
+const NO_PROGRESS: Timestamp = Timestamp(1);
+/// 32 MB for a renewal.
 const MOST_REMEMBERED: usize = 1 << 20;
 
 #[derive(clap::Args)]
@@ -104,17 +108,6 @@ struct Report {
     session: Session,
 }
 
-/// A hash of each text that a round has made vectors of. None if those are not all known.
-type Remembered = Option<HashMap<DocKey, DocKey>>;
-
-/// Why a filing is looked at.
-#[derive(Clone, Copy, PartialEq)]
-enum Cause {
-    /// Its text may be the one that its vectors were made of, as after a patch.
-    Change,
-    Renewal,
-}
-
 struct Text {
     id: String,
     revision: Revision,
@@ -129,8 +122,6 @@ struct Encoder {
     file: PathBuf,
     bookmark: Bookmark,
     bookmarked: Instant,
-    this_round: Remembered,
-    last_round: Remembered,
     trusts_vectors: bool,
     /// The next page may have been partly encoded before a crash or a failure.
     may_repeat_page: bool,
@@ -179,8 +170,6 @@ pub async fn run(mut args: Args) -> Result<()> {
         made_by,
         writer: args.follow.then_some(args.writer),
         file,
-        this_round: saved.is_none().then(HashMap::new),
-        last_round: None,
         trusts_vectors: args.trust_vectors,
         may_repeat_page: saved.is_some(),
         renewing: None,
@@ -190,6 +179,15 @@ pub async fn run(mut args: Args) -> Result<()> {
         report: Report::default(),
     };
     encoder.bookmark.renewal.take_if(|_| args.trust_vectors);
+    if let Some(name) = &encoder.writer {
+        let is_new = |&&index: &&Index| status.indexes[index].writers.iter().all(|it| it.name != *name);
+        for &index in encoder.bookmark.indexes.iter().filter(is_new) {
+            let (writer, complete_through) = (Some(name.clone()), Some(NO_PROGRESS));
+            let write =
+                WriteRequest { writer, complete_through, clock_lead_ms: Some(0), ..WriteRequest::default() };
+            encoder.client.deliver(index, &write, PATIENCE).await?;
+        }
+    }
     encoder.work().await?;
     let report = encoder.report;
     args.format.print(&report, |it| format!("Encoded {}.", count(it.encoded, "filing")))?;
@@ -237,15 +235,14 @@ impl Encoder {
                     note("The cluster has lost some commits, so every filing is listed again.");
                     (self.renewing, self.renewed, self.may_repeat_page) = Default::default();
                     let Bookmark { cluster, indexes, .. } = std::mem::take(&mut self.bookmark);
-                    (self.bookmark, self.this_round) =
-                        (Bookmark { cluster, indexes, ..Bookmark::default() }, None);
+                    self.bookmark = Bookmark { cluster, indexes, ..Bookmark::default() };
                 }
                 Some(cause) if cause.is_transient() && self.writer.is_some() => {
                     if !std::mem::replace(&mut is_failing, true) {
                         note(format!("{cause}\nTrying again, with nothing missed."));
                     }
                     // A write that got no answer may have been saved.
-                    (self.this_round, self.may_repeat_page) = (None, true);
+                    self.may_repeat_page = true;
                 }
                 _ => return Err(error),
             }
@@ -265,7 +262,7 @@ impl Encoder {
                 if is_first {
                     self.save_bookmark()?;
                 }
-                self.fill(&wanted, page.through, Cause::Change).await?;
+                self.fill(&wanted, page.through).await?;
             }
             self.may_repeat_page = false;
             let is_last = page.cursor.is_none();
@@ -277,7 +274,6 @@ impl Encoder {
                     self.renewed = HashSet::new();
                 }
                 (self.bookmark.since, self.bookmark.through) = (through, None);
-                self.last_round = self.this_round.replace(HashMap::new());
             }
             self.bookmark.cursor = page.cursor;
             if has_work || self.writer.is_none() || self.bookmarked.elapsed() > IDLE_BOOKMARK_AGE {
@@ -356,7 +352,7 @@ impl Encoder {
             self.least(it) == it.revisions.keyword && !self.renewed.contains(&DocKey::of(&it.id))
         });
         let some = page.documents.split_off(page.documents.len().saturating_sub(RENEWED_AT_ONCE));
-        self.fill(&some, page.through, Cause::Renewal).await?;
+        self.fill(&some, page.through).await?;
         if !page.documents.is_empty() {
             self.renewing = Some(page);
             return Ok(());
@@ -367,7 +363,7 @@ impl Encoder {
     }
 
     /// It reads the texts at the keyword commit `through`, or a later one.
-    async fn fill(&mut self, wanted: &[ChangedDocument], through: Commit, cause: Cause) -> Result<()> {
+    async fn fill(&mut self, wanted: &[ChangedDocument], through: Commit) -> Result<()> {
         if wanted.is_empty() {
             return Ok(());
         }
@@ -381,12 +377,6 @@ impl Encoder {
             let mut texts = self
                 .read(ids, ReadRequest { session: Some(Session(session)), ..ReadRequest::default() })
                 .await?;
-            let vectors = HashMap::<_, _>::from_iter(changed.iter().map(|it| (&it.id, self.least(it))));
-            let has_vectors = |it: &Text| cause == Cause::Change && vectors[&it.id] == Some(it.revision);
-            let sources = self.sources(texts.iter().filter(|it| has_vectors(it))).await?;
-            texts.retain(|it| {
-                !has_vectors(it) || sources.get(&DocKey::of(&it.id)) != Some(&DocKey::of(&it.text))
-            });
             while !texts.is_empty() {
                 let (enough, mut bytes) = (TEXT_BYTES_PER_THREAD * rayon::current_num_threads(), 0);
                 let fills = |it: &Text| {
@@ -398,31 +388,6 @@ impl Encoder {
             }
         }
         Ok(loader.finish().await?)
-    }
-
-    /// Hashes of the texts that these filings' vectors were made of, where that can be told. A patch then costs no encoding.
-    async fn sources(&self, filings: impl Iterator<Item = &Text>) -> Result<HashMap<DocKey, DocKey>, Error> {
-        let (mut sources, mut older) = (HashMap::new(), HashMap::new());
-        let Some((this_round, last_round)) = self.this_round.as_ref().zip(self.last_round.as_ref()) else {
-            return Ok(sources);
-        };
-        for filing in filings {
-            let key = DocKey::of(&filing.id);
-            match this_round.get(&key).or(last_round.get(&key)) {
-                Some(&source) => drop(sources.insert(key, source)),
-                None => drop(older.insert(filing.id.clone(), filing.revision)),
-            }
-        }
-        let earlier = ReadRequest { at: Some(self.bookmark.since), ..ReadRequest::default() };
-        match self.read(older.keys().cloned().collect(), earlier).await {
-            Ok(texts) => {
-                let of_same_revision = texts.into_iter().filter(|it| older[&it.id] == it.revision);
-                sources.extend(of_same_revision.map(|it| (DocKey::of(&it.id), DocKey::of(&it.text))));
-            }
-            Err(error) if error.code() == Some(ErrorCode::ViewExpired) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(sources)
     }
 
     /// It leaves out the filings that are sealed or withheld by now.
@@ -453,11 +418,9 @@ impl Encoder {
             Vec::from_par_iter(texts.into_par_iter().with_max_len(1).map(|it| (encode(&it.text), it)))
         };
         let (mut ops, mut encoded) = (PerIndex::<Vec<Op>>::default(), Vec::new());
-        for (made, Text { id, revision, text }) in tokio::task::spawn_blocking(work).await? {
+        for (made, Text { id, revision, .. }) in tokio::task::spawn_blocking(work).await? {
             match made {
                 Ok((vector, tokens)) => {
-                    self.this_round.take_if(|all| all.len() >= MOST_REMEMBERED);
-                    self.this_round.as_mut().map(|all| all.insert(DocKey::of(&id), DocKey::of(&text)));
                     ops.dense.push(Op::put_vector(&id, revision, vector.0));
                     encoded.push(DocKey::of(&id));
                     ops.token.push(Op::put_tokens(id, revision, tokens));

@@ -84,6 +84,42 @@ async fn a_follower_fills_its_index_passes_on_the_watermark_and_resumes_after_a_
 }
 
 #[tokio::test]
+async fn a_text_that_is_set_back_is_encoded_again_and_a_new_follower_vouches_for_nothing() {
+    let (cluster, encoder, desk) = start().await;
+    cluster.write("keyword", json!([text("a", 1, "water rights")])).await;
+    let mut follower =
+        desk.command(&cluster, "encode --follow --threads 1").stderr(Stdio::null()).spawn().unwrap();
+    let source_time = async || {
+        cluster.get("/v1/status").await.ok()?["indexes"]["dense"]["source_time"].as_str().map(String::from)
+    };
+    eventually("it has caught up", async || source_time().await.filter(|it| it.as_str() > "2000")).await;
+    let signal = |name: &str| {
+        std::process::Command::new("kill").args([name, &follower.id().unwrap().to_string()]).status()
+    };
+    signal("-STOP").unwrap();
+    desk.write("wrong.jsonl", [json!({"id": "a", "text": "tax"})]);
+    desk.run(&cluster, "import wrong.jsonl").await.unwrap();
+    cluster.correct("keyword", json!([text("a", 1, "water rights")])).await;
+    signal("-CONT").unwrap();
+    eventually("it has its own vector", async || has(&cluster, &encoder, "a", "water rights").await).await;
+    follower.kill().await.unwrap();
+
+    // This one can't list the changes, and so never ends a round.
+    let blind = crate::imports::proxy_after(&cluster, |path| {
+        let is_listing = path.ends_with("/changes");
+        async move {
+            if is_listing {
+                std::future::pending().await
+            }
+        }
+    })
+    .await;
+    let _new = desk.command(&blind, "encode --follow --writer new").stderr(Stdio::null()).spawn().unwrap();
+    eventually("it holds the index back", async || source_time().await.filter(|it| it.starts_with("1970")))
+        .await;
+}
+
+#[tokio::test]
 async fn a_withheld_text_is_encoded_only_once_it_is_released() {
     let (cluster, encoder, desk) = start().await;
     desk.run(&cluster, "seal --where docket=b --forever").await.unwrap();

@@ -442,7 +442,7 @@ async fn proxy(
 }
 
 /// A proxy that keeps each answer back until `after` is done with its path.
-async fn proxy_after<F: Future<Output = ()> + Send + 'static>(
+pub async fn proxy_after<F: Future<Output = ()> + Send + 'static>(
     gateway: &Gateway,
     after: impl Fn(&str) -> F + Send + Sync + 'static,
 ) -> Gateway {

@@ -171,6 +171,17 @@ async fn a_stream_replaces_its_own_lines_and_no_correction_and_names_each_loser_
 }
 
 #[tokio::test]
+async fn a_line_whose_text_loses_leaves_no_vectors() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let mut stream = Stream::start(desk.command(&cluster, "import - --blank-vectors"));
+    stream.save(&cluster, "first", "draft").await;
+    cluster.correct("keyword", json!([correction("a")])).await;
+    stream.lose("a").await;
+    stream.import.wait().await.unwrap();
+    assert_eq!(held_in(&cluster, "dense", "a").await["revision"], Value::Null);
+}
+
+#[tokio::test]
 async fn a_stream_whose_next_part_finds_no_room_says_how_far_it_is_saved() {
     let (cluster, desk, room) = (Cluster::start().await, Desk::new(), tempfile::tempdir().unwrap());
     let mut command = desk.command(&cluster, "import -");
