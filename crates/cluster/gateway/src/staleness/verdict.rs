@@ -134,12 +134,19 @@ impl Judge<'_> {
                  writer {RESTORED_BACKUP}"
             )
         } else if let Some(gap) = gap.filter(|gap| trails(gap.since)) {
+            let edits = match (stamp.source_time, index) {
+                (Some(_), _) => "",
+                (None, Index::Keyword) => ". With no watermark, lacking the newest revision counts too",
+                (None, _) => {
+                    ". With no watermark and `same_revision`, lacking the newest revision counts too, and \
+                     POST /v1/indexes/keyword/changes shows each filing's revisions"
+                }
+            };
             format!(
-                "it lacks {}{}, which another index has had since {}. Deliver it to the {index} index, \
+                "it lacks {}, which another index has had since {}. Deliver it to the {index} index, \
                  seal it, or have an admin waive it with `tidemark staleness waive`. Meanwhile a search can set \
-                 `tolerate_missing` (up to {MAX_TOLERATED_MISSING}); GET /v1/indexes/{index}/missing lists all that it lacks",
+                 `tolerate_missing` (up to {MAX_TOLERATED_MISSING}); GET /v1/indexes/{index}/missing lists all that it lacks{edits}",
                 gap.id.as_ref().map_or("a document".into(), |id| format!("the document {id:?}")),
-                if stamp.source_time.is_none() { " or an edit of it" } else { "" },
                 gap.since
             )
         } else if self.is_named[index] {
