@@ -10,4 +10,4 @@
 
 **Test.** `a_page_of_changes_looks_at_little_more_than_it_lists`.
 
-**Cost.** 4 bytes a keyword row, and one sort of each segment. A listing that spans a release passes over every segment once.
+**Cost.** 4 bytes a keyword row, and one sort of each segment. With over 4,096 filings that have had a doubt, a listing that spans a release passes over every segment once.

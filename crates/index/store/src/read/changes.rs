@@ -5,7 +5,10 @@
 
 use tidemark_requests::{Changed, ListChanges, ReadError};
 
-use crate::Store;
+use crate::{Store, segment::Location};
+
+/// So many documents with doubts are looked up for each page. With more, it is quicker to pass over every row once.
+const FEW_DOUBTED: usize = 4096;
 
 impl Store {
     pub fn list_changes(
@@ -17,11 +20,22 @@ impl Store {
             let (table, view) = (&self.documents.table, &reader.view);
             // A release makes a change of a row of any age.
             let has_releases = self.documents.last_release() > since;
+            let doubted = has_releases.then(|| table.unusual.doubted.members().take(FEW_DOUBTED + 1));
+            let doubted = Vec::from_iter(doubted.into_iter().flatten());
+            let (segments, are_many) = (reader.begun_keyword_segments(), doubted.len() > FEW_DOUBTED);
+            let mut doubted_rows = vec![Vec::new(); segments.len()];
+            for Location { segment, row } in reader.keyword_rows(doubted.into_iter().filter(|_| !are_many)) {
+                doubted_rows[segment]
+                    .extend((Some(segments[segment].catalog.key(row)) > after).then_some(row));
+            }
             let mut runs = Vec::new();
-            for segment in reader.begun_keyword_segments() {
-                if has_releases || segment.span().last > since {
-                    runs.push((&**segment, segment.rows_by_key(after, stop)?));
-                }
+            for (segment, rows) in segments.iter().zip(&mut doubted_rows) {
+                rows.sort_by_cached_key(|&row| segment.catalog.key(row));
+                let may_have_others = are_many || segment.span().last > since;
+                runs.push((
+                    &**segment,
+                    if may_have_others { segment.rows_by_key(after, stop)? } else { &rows[..] },
+                ));
             }
             Ok(reader.first_by_key(&runs, limit as usize, stop, |key, run, row| {
                 let segment = runs[run].0;

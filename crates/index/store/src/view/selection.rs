@@ -264,7 +264,7 @@ impl Reader<'_> {
     }
 
     /// The rows of those documents that the keyword index holds.
-    fn keyword_rows(&self, ordinals: impl Iterator<Item = Ordinal>) -> impl Iterator<Item = Location> {
+    pub fn keyword_rows(&self, ordinals: impl Iterator<Item = Ordinal>) -> impl Iterator<Item = Location> {
         let at = self.view.at.keyword;
         let held = |ordinal| Some((ordinal, self.documents.table.born_at(ordinal, Index::Keyword, at)?));
         let versions = Vec::from_iter(ordinals.filter_map(held));

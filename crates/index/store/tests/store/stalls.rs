@@ -160,6 +160,21 @@ fn a_page_of_changes_looks_at_little_more_than_it_lists() {
 }
 
 #[test]
+fn changes_list_what_was_released_and_a_few_releases_cost_no_pass_over_the_rest() {
+    for (withheld, stop) in [(2, true), (MANY, false)] {
+        let (mut history, store) = with_a_large_segment();
+        let documents = || (1..).filter(|it| it % 3 != 0 && it % 5 != 0).take(withheld as usize);
+        let since = history.commit(Index::Keyword, documents().map(doubt)).commit;
+        history
+            .commit(Index::Keyword, documents().skip(1).map(|it| Op::Settle(Settled::release(key(it), 7))));
+        history.feed(&store);
+        let request = ListChanges { view: history.view(), since, after: None, limit: MANY };
+        let listed = store.list_changes(&request, &|| stop).unwrap();
+        assert!(listed.iter().map(|it| it.key).eq(itertools::sorted(documents().skip(1).map(key))));
+    }
+}
+
+#[test]
 fn a_sample_has_the_first_eligible_filings_by_key_and_looks_at_few_others() {
     let (history, store) = with_a_large_segment();
     let court = |it: u32| {
