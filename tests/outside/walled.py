@@ -11,7 +11,7 @@ from functools import lru_cache
 
 import numpy as np
 from corpus import DRAFTS, INDEXES, LAST_DRAFT, Flags, Json, Numbers, Pool, number
-from model import Model, State, Verdict, seconds
+from model import Model, State, Verdict
 from run import Run, commits, numbers
 
 HIDDEN_COURT, FIRST_YEAR = 3, 2010
@@ -31,13 +31,11 @@ def passing(pool: Pool, key: str, places: Json) -> Flags:
 
 
 def may_be_unscored(model: Model, record: Json, states: dict[str, State]) -> Flags:
-    """The documents that may have been corrected after one of a search's commits, if it scores vectors."""
+    """The corrected documents, if a search scores vectors. The driver's vectors name no text."""
     flags = np.zeros(model.documents, bool)
     if is_walled(record) and {"vector", "tokens"} & record["request"].keys():
-        oldest = min(seconds(stage["commit_time"]) for stage in record["answer"]["stages"].values())
-        for index, state in states.items():
-            by_then = model.dated[index].through(oldest).versions
-            flags |= (state.versions % DRAFTS > 0) & (state.versions > by_then)
+        for state in states.values():
+            flags |= state.versions % DRAFTS > 0
     return flags
 
 

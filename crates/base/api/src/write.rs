@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::value::RawValue;
-use tidemark_core::{Commit, Revision, Timestamp, limits::MAX_BATCH_OPS};
+use tidemark_core::{Commit, Revision, TextHash, Timestamp, limits::MAX_BATCH_OPS};
 use utoipa::ToSchema;
 
 use crate::{Landing, MadeBy, Session, Tokens, Vector, Withheld};
@@ -70,6 +70,10 @@ pub struct Op {
     /// For the token index.
     #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::vector::serialize_to_store")]
     pub tokens: Option<Tokens>,
+    /// With `vector` or `tokens`: the SHA-256 of the text that they were made of, in hexadecimal. A caller behind a wall gets
+    /// them only beside that text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text_sha256: Option<String>,
     /// The fields that a patch adds or replaces.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub set: Option<Fields>,
@@ -88,6 +92,7 @@ impl Op {
             fields: None,
             vector: None,
             tokens: None,
+            text_sha256: None,
             set: None,
             unset: None,
         }
@@ -116,6 +121,11 @@ impl Op {
 
     pub fn put_tokens(id: impl Into<String>, revision: Revision, tokens: Tokens) -> Self {
         Self { tokens: Some(tokens), ..Self::bare(OpKind::Put, id.into(), revision) }
+    }
+
+    /// Names the text that a put's vectors were made of. The gateways of 0.6.0 refuse that.
+    pub fn of_text(self, text: &str) -> Self {
+        Self { text_sha256: Some(TextHash::hex_of(text)), ..self }
     }
 }
 

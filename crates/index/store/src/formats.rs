@@ -1,9 +1,17 @@
 //! The segment format of each index.
 
-use std::{io, ops::Range};
+use std::{
+    io,
+    num::NonZeroU64,
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
-use tidemark_core::Index;
+use tidemark_core::{Index, TextHash};
 use tidemark_fields::FieldsSegment;
 use tidemark_keyword::KeywordSegment;
 use tidemark_requests::Content;
@@ -50,6 +58,8 @@ pub struct KeywordFormat {
     /// The size of `fields`, which rows share in proportion to their values.
     fields_bytes: usize,
     pub withheld: WithheldRows,
+    /// By row, those that walled callers have needed, or 0.
+    text_hashes: OnceLock<Box<[AtomicU64]>>,
 }
 
 /// Building takes up to 40 times the size of the texts and fields, if all their words or names differ. Merging takes
@@ -57,6 +67,16 @@ pub struct KeywordFormat {
 pub(crate) const PART_BYTES: usize = 16 << 20;
 
 impl KeywordFormat {
+    pub fn text_hash(&self, row: u32) -> TextHash {
+        let all = self.text_hashes.get_or_init(|| (0..self.text.rows()).map(|_| AtomicU64::new(0)).collect());
+        let known = &all[row as usize];
+        NonZeroU64::new(known.load(Relaxed)).map(TextHash).unwrap_or_else(|| {
+            let hash = tidemark_segment::checked_apart(|| TextHash::of(&self.text.text(row)));
+            known.store(hash.0.get(), Relaxed);
+            hash
+        })
+    }
+
     fn build_whole(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
         let order = KeywordSegment::build(contents, out)?;
         let fields = order.iter().map(|&place| tidemark_keyword::fields_of(&contents[place as usize]));
@@ -123,7 +143,13 @@ impl Format for KeywordFormat {
     fn open(sections: &Sections) -> Result<Self, Damaged> {
         let (text, fields) = (KeywordSegment::open(sections)?, FieldsSegment::open(sections)?);
         let fields_bytes = fields.sizes().map(|(name, bytes)| name.len() + bytes).sum();
-        Ok(Self { text, fields, fields_bytes, withheld: WithheldRows::default() })
+        Ok(Self {
+            text,
+            fields,
+            fields_bytes,
+            withheld: WithheldRows::default(),
+            text_hashes: OnceLock::new(),
+        })
     }
 
     fn row_bytes(&self, row: u32) -> u64 {

@@ -8,7 +8,9 @@
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, Index, Model, PerIndex, RankingHistory, RoleChange, TokenBits, record::Put};
+use tidemark_core::{
+    Commit, Index, Level, Model, PerIndex, RankingHistory, RoleChange, TextHash, TokenBits, record::Put,
+};
 use tidemark_log::Submission;
 use tidemark_wire::{
     log::StandIn,
@@ -196,8 +198,15 @@ impl<'a> Restore<'a> {
         sealing: &Sealing<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
-        if let Some(bits) = self.fewer_token_bits().filter(|_| index == Index::Token) {
-            puts.iter_mut().for_each(|put| put.content = tidemark_vector::reduce_tokens(bits, &put.content));
+        let fewer_bits = self.fewer_token_bits().filter(|_| index == Index::Token);
+        let keeps_hashes = self.cluster.env.level() >= Level::L8;
+        for put in
+            puts.iter_mut().filter(|_| index != Index::Keyword && (fewer_bits.is_some() || !keeps_hashes))
+        {
+            let (hash, vectors) = TextHash::split(&put.content);
+            let vectors =
+                fewer_bits.map_or(vectors.clone(), |bits| tidemark_vector::reduce_tokens(bits, &vectors));
+            put.content = TextHash::join(hash.filter(|_| keeps_hashes), vectors);
         }
         let serving = self.cluster.serving();
         let mut partitions = Vec::from_iter(puts.iter().map(|put| serving.slots(serving.of_key(put.key))));

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, DocKey, Index, PutStamp, record::Put};
+use tidemark_core::{Commit, DocKey, Index, PutStamp, TextHash, record::Put};
 use tidemark_wire::{
     log::Findings,
     shard::{ExportPuts, Standing},
@@ -223,6 +223,9 @@ pub async fn compare(
 
 fn likeness(index: Index, row: &Bytes, put: &Bytes) -> Held {
     let digest = |content| tidemark_keyword::digest_of(content).ok();
+    let unnamed =
+        |content: &Bytes| if index == Index::Keyword { content.clone() } else { TextHash::split(content).1 };
+    let (row, put) = (&unnamed(row), &unnamed(put));
     match index {
         _ if row == put => Held::Same,
         Index::Keyword if digest(row) == digest(put) => Held::Same,

@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode, Fields, MadeBy, Op, OpKind, TokenValues, WriteRequest};
 use tidemark_core::{
-    Commit, DocKey, Index, Models, PutStamp, Timestamp, TokenBits,
+    Commit, DocKey, Index, Level, Models, PutStamp, TextHash, Timestamp, TokenBits,
     limits::{
         MAX_BATCH_FIELD_NAMES, MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES,
         MAX_REVISION, MAX_TEXT_BYTES,
@@ -30,6 +30,7 @@ type Names<'a> = BTreeSet<Cow<'a, str>>;
 pub struct Target {
     pub index: Index,
     pub now: Timestamp,
+    pub level: Level,
     pub dense_dims: usize,
     pub token_dims: usize,
     pub token_bits: TokenBits,
@@ -126,6 +127,13 @@ impl Target {
                 )));
             }
         }
+        match op.text_sha256.as_deref().map(TextHash::from_hex) {
+            Some(_) if op.op != OpKind::Put || self.index == Index::Keyword => {
+                return Err(ApiError::invalid("only a put of vectors takes `text_sha256`"));
+            }
+            Some(None) => return Err(ApiError::invalid("`text_sha256` must be 64 hexadecimal digits")),
+            _ => {}
+        }
         match op.op {
             OpKind::Patch => self.check_patch(op, names),
             _ if op.set.is_some() || op.unset.is_some() => {
@@ -197,10 +205,10 @@ impl Target {
             puts: puts
                 .map(|(op, content)| Put {
                     key: DocKey::of(&op.id),
+                    content: TextHash::join(self.text_hash(&op), content),
                     id: op.id,
                     revision: op.revision,
                     stamp: PutStamp::ZERO,
-                    content,
                 })
                 .collect(),
             deletes: (others.iter().filter(|op| op.op == OpKind::Delete))
@@ -210,6 +218,11 @@ impl Target {
             watermarks: request.writer.zip(request.complete_through).into_iter().collect(),
             ..Submission::default()
         })
+    }
+
+    /// No node of an earlier level could read it.
+    fn text_hash(&self, op: &Op) -> Option<TextHash> {
+        op.text_sha256.as_deref().filter(|_| self.level >= Level::L8).and_then(TextHash::from_hex)
     }
 
     /// Those of the puts among `ops`.

@@ -56,6 +56,7 @@ impl Gateway {
         let target = Target {
             index,
             now: views.barriers.wall(),
+            level: self.env().level(),
             dense_dims: settings.dense_dims.into(),
             token_dims: settings.token_dims.into(),
             token_bits: settings.token_bits,

@@ -34,7 +34,7 @@ pub use identities::{Keyed, Keys};
 use key_order::KeyOrder;
 use locator::Locator;
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_core::{Commit, PutVersion, record::Put};
+use tidemark_core::{Commit, PutVersion, TextHash, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch, prefetch_all};
 pub use write::{Blanks, Merge, NewRow, NewSeals, build};
 pub use written::Written;
@@ -203,7 +203,8 @@ impl<F: IndexFormat> Segment<F> {
         let PutVersion { revision, stamp } =
             table.lock(self.ordinal(row)).held(F::INDEX, commit)?.put_version();
         let id = self.catalog.id(row).into();
-        Some(Put { key: self.catalog.key(row), id, revision, stamp, content: self.format.encode(row) })
+        let content = TextHash::join(self.catalog.written.text_hash(row), self.format.encode(row));
+        Some(Put { key: self.catalog.key(row), id, revision, stamp, content })
     }
 }
 
@@ -237,6 +238,7 @@ impl<F> Segment<F> {
             commit: self.written(row),
             stamp_rise: self.catalog.written.stamp_rise(row),
             corrected: self.catalog.corrections.time_of(row),
+            text_hash: self.catalog.written.text_hash(row),
         }
     }
 

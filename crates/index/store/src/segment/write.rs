@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, record::Put};
+use tidemark_core::{Commit, DocKey, FilingFact, Index, SlotRange, TextHash, record::Put};
 use tidemark_requests::Removal;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
@@ -24,6 +24,15 @@ pub struct NewRow<'a> {
     pub version: &'a Version,
     pub written: Written,
     pub put: &'a Put,
+}
+
+impl NewRow<'_> {
+    /// What its index's format stores.
+    pub fn content(&self) -> Bytes {
+        self.written
+            .text_hash
+            .map_or_else(|| self.put.content.clone(), |_| TextHash::split(&self.put.content).1)
+    }
 }
 
 /// What a run of commits leaves in its segment besides rows. Each list is in commit order.
@@ -48,7 +57,7 @@ pub fn build<F: Keyed>(
     rows: &[NewRow<'_>],
     NewSeals { tombstones, facts, removals, carried }: &NewSeals,
 ) -> io::Result<Segment<F>> {
-    let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
+    let contents: Vec<Bytes> = rows.iter().map(NewRow::content).collect();
     // All that a vector index needs, and a good start for a keyword segment.
     let expected_bytes = contents.iter().map(|content| content.len() + 64).sum();
     let mut order = Vec::new();
@@ -156,7 +165,9 @@ impl<'a, F: Keyed> Merge<'a, F> {
             let written = |&Origin { segment, row }: &Origin| {
                 let input = &self.inputs[segment as usize];
                 let stamp_rise = input.catalog.written.stamp_rise(row);
-                (input.born(row), Written { stamp_rise, ..Written::in_commit(input.written(row)) })
+                let is_blank = segment == 0 && self.blanks.rows.binary_search(&row).is_ok();
+                let text_hash = input.catalog.written.text_hash(row).filter(|_| !is_blank);
+                (input.born(row), Written { stamp_rise, text_hash, ..Written::in_commit(input.written(row)) })
             };
             WrittenSections::write(self.origins.iter().map(written), &mut out)?;
         }

@@ -3,26 +3,50 @@
 //! Vectors have no fields, and a caller may name any commits that are kept. So a text vouches only for what can be its own:
 //!
 //! - The vectors have the text's revision. Any other may be behind the wall, with a text that has yet to come or is long gone.
-//! - Neither was corrected after the other's commit was made. A correction can cross the wall
-//!   within one revision, so that would pair a draft's half with the other half of its correction.
+//! - They are of that draft, since a correction can cross the wall within one revision. Vectors that [name](tidemark_core::TextHash)
+//!   a text must name this one. Others will do only if neither they nor the text were ever corrected.
+//!
+//! Level 7 has no hashes. There, neither may have been corrected after the other's commit was made.
 //!
 //! Behind a wall, an index lacks a document whose vectors are not vouched for. Both tests go by the view's own rows and commits,
 //! so no later write, merge or restart changes an answer.
 //!
-//! The second binds only what reads the vectors' values. Time alone ends it, so a list that it bound would gain a document
-//! which is not [new](super::since).
+//! The second binds only what reads the vectors' values. A put of the same vectors ends it, so a list that it bound would gain a
+//! document which is not [new](super::since).
 
-use tidemark_core::{Commit, Index, PerIndex, Revision, Timestamp, View};
+use tidemark_core::{Commit, Index, Level, PerIndex, Revision, Timestamp, View};
 
 use super::{Pinned, Reader};
 use crate::{
+    formats::KeywordFormat,
     retention::Retention,
-    segment,
+    segment::{self, Segment},
     store::with_index,
     table::{Document, Ordinal, Sighting, Version},
 };
 
+/// Before every correction.
+const EVER: Timestamp = Timestamp(i64::MIN);
+
+fn goes_by_hashes() -> bool {
+    Level::in_force() >= Level::L8
+}
+
 impl<F> Pinned<F> {
+    /// The time after which a correction in another index keeps a row from going with one of these.
+    fn in_step_through(&self) -> Timestamp {
+        if goes_by_hashes() { EVER } else { self.stamp.time }
+    }
+
+    /// The segments in which vectors name their texts.
+    fn naming_texts(&self) -> impl Iterator<Item = &Segment<F>> {
+        self.snapshot
+            .segments
+            .iter()
+            .map(|it| &**it)
+            .filter(|it| it.catalog.written.has_text_hashes() && goes_by_hashes())
+    }
+
     fn has_corrections_after(&self, time: Timestamp) -> bool {
         // No row of the pinned commit was written after that commit.
         self.stamp.time > time
@@ -50,8 +74,9 @@ impl Reader<'_> {
     pub(crate) fn doubts_corrections(&self, index: Index) -> bool {
         let texts = &self.keyword;
         self.screen.is_some()
-            && with_index!(self, index, |vectors| vectors.has_corrections_after(texts.stamp.time)
-                || texts.has_corrections_after(vectors.stamp.time))
+            && with_index!(self, index, |vectors| vectors.has_corrections_after(texts.in_step_through())
+                || texts.has_corrections_after(vectors.in_step_through())
+                || vectors.naming_texts().next().is_some())
     }
 
     /// The births of a document's versions in `view`, less the vectors that its text does not vouch for.
@@ -93,23 +118,32 @@ impl Reader<'_> {
 
     /// Includes every document for whose vectors in `index` a correction keeps the text from vouching.
     pub(super) fn corrected_out_of_step(&self, index: Index) -> Vec<Ordinal> {
-        let mut all = Vec::from_iter(self.keyword.corrected_after(self.stamps()[index].time));
-        with_index!(self, index, |pinned| all.extend(pinned.corrected_after(self.keyword.stamp.time)));
-        all
+        with_index!(self, index, |vectors| {
+            let named = vectors.naming_texts().flat_map(|it| (0..it.rows()).map(|row| it.ordinal(row)));
+            let corrected = vectors.corrected_after(self.keyword.in_step_through());
+            self.keyword.corrected_after(vectors.in_step_through()).chain(corrected).chain(named).collect()
+        })
     }
 }
 
-/// Whether neither row was corrected after the other's commit. Each is given by its birth.
-pub fn are_in_step<T, V>(
+/// Whether the vectors are of the text's draft. Each row is given by its birth.
+pub fn are_in_step<V>(
     ordinal: Ordinal,
-    (texts, text): (&Pinned<T>, Commit),
+    (texts, text): (&Pinned<KeywordFormat>, Commit),
     (index, vectors): (&Pinned<V>, Commit),
 ) -> bool {
-    !texts.is_corrected_after(index.stamp.time, ordinal, text)
-        && !index.is_corrected_after(texts.stamp.time, ordinal, vectors)
+    let named = || index.row(ordinal, vectors).ok().and_then(|(it, row)| it.catalog.written.text_hash(row));
+    match goes_by_hashes().then(named).flatten() {
+        Some(hash) => texts.row(ordinal, text).is_ok_and(|(it, row)| it.format.text_hash(row) == hash),
+        None => {
+            !texts.is_corrected_after(index.in_step_through(), ordinal, text)
+                && !index.is_corrected_after(texts.in_step_through(), ordinal, vectors)
+        }
+    }
 }
 
 /// The texts of a revision that a readable commit up to `at` holds, newest first. Each is the last such commit, and its birth.
+/// From level 8 on only the newest counts, since an earlier one knows nothing of its correction.
 pub fn texts_of(
     document: &Document,
     revision: Revision,
@@ -124,6 +158,9 @@ pub fn texts_of(
         let last = last.filter(|&last| text.revision() == revision && text.born() <= last);
         found.extend(last.map(|last| (last, text.born())));
         until = Commit(text.born().0 - 1);
+    }
+    if goes_by_hashes() {
+        found.truncate(1);
     }
     found
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 pub use keyword::{Built, Decided};
 
 use tidemark_core::{
-    Commit, Index,
+    Commit, Index, TextHash,
     record::{Changes, Put, Record},
 };
 use tidemark_vector::{Crew, DenseSegment, Moved};
@@ -82,7 +82,7 @@ impl Store {
                 let pieces = puts.chunks_mut(MOVE_PIECE_BYTES / self.config.shape.dense_dims);
                 self.crew().share(pieces, |piece| file(&assignments, first, Some(step), piece), &|| false);
                 for (put, written) in puts.into_iter().zip(written) {
-                    if step.changes(&put.content) {
+                    if step.changes(&TextHash::split(&put.content).1) {
                         moved.push(put, written);
                     }
                 }
@@ -149,8 +149,13 @@ fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moved: &Moved)
 
 /// Gives each put the cell that it has under the commit's codebooks.
 fn file(assignments: &Assignments, commit: Commit, moved: Option<&Moved>, puts: &mut [Put]) {
-    let mut contents: Vec<_> =
-        puts.iter_mut().map(|put| (put.key, std::mem::take(&mut put.content))).collect();
+    let split = |put: &mut Put| {
+        let (hash, vector) = TextHash::split(&std::mem::take(&mut put.content));
+        (hash, (put.key, vector))
+    };
+    let (hashes, mut contents): (Vec<_>, Vec<_>) = puts.iter_mut().map(split).unzip();
     assignments.at(commit).file(&assignments.codebooks, moved, &mut contents);
-    puts.iter_mut().zip(contents).for_each(|(put, (_, content))| put.content = content);
+    for ((put, hash), (_, vector)) in puts.iter_mut().zip(hashes).zip(contents) {
+        put.content = TextHash::join(hash, vector);
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidemark_core::{Commit, Commits, Filter, Index, PerIndex, Timestamp, View};
+use tidemark_core::{Commit, Commits, Filter, Index, Level, PerIndex, TextHash, Timestamp, View};
 use tidemark_requests::{Count, Fetch, Gather, Read, Rerank, Scope, Selection, Wall};
 use tidemark_store::Store;
 use tidemark_vector::Corpus;
@@ -254,4 +254,32 @@ fn any_three_commits_show_the_same_through_merges_restarts_and_new_codebooks() {
     }
     let unscored = [[true, false], [false, true]].map(|left_out| Shown { left_out, ..UNSCORED });
     assert!([SHOWN, UNKNOWN, LEFT_OUT].iter().chain(&unscored).all(|it| seen.contains(it)) && moves > 50);
+}
+
+#[test]
+fn vectors_keep_the_hash_of_their_text_through_merges_restarts_and_new_codebooks() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let (mut history, disk, mut store) = loaded(300);
+    history.commit_to_all((0..2).map(|it| Op::Put(it, 2, filing(it, 0, OPEN))));
+    for index in [Index::Dense, Index::Token] {
+        // Both name the first one's text.
+        for put in &mut history.commits[index].last_mut().unwrap().1.puts {
+            put.content = TextHash::join(Some(TextHash::of(&filing(0, 0, OPEN).text)), put.content.clone());
+        }
+    }
+    let mut moves = 0;
+    for _ in 0..30 {
+        history.feed(&store);
+        compact(&store);
+        store = restart(store, &disk);
+        let found = Level::L8.apply(|| [0, 1].map(|it| shown(&store, history.newest(), it)));
+        assert_eq!(found, [SHOWN, UNSCORED]);
+        let is_moving = store.assignment().0.moved().is_some();
+        let next = if is_moving { directive(&store, random) } else { Some(install(&store, random)) };
+        history.directives.extend(next.map(|it| it.encode()));
+        moves += usize::from(is_moving);
+        history.commit(Index::Dense, []);
+        history.expire();
+    }
+    assert!(moves > 5);
 }

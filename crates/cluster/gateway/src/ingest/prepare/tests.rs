@@ -6,6 +6,7 @@ use super::*;
 fn prepare(index: Index, body: &str) -> Result<Submission, ApiError> {
     let now = "2027-01-05T12:00:00Z".parse().unwrap();
     let target = Target {
+        level: tidemark_core::Level::NEWEST,
         index,
         now,
         dense_dims: 2,

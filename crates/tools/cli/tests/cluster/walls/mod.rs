@@ -1,6 +1,7 @@
 //! Keys and tokens with filters, and the record of reads.
 
 mod cursors;
+mod drafts;
 mod reads;
 mod receipts;
 mod tokens;

@@ -1,0 +1,69 @@
+//! Which draft's vectors a walled caller gets.
+
+use tidemark_core::TextHash;
+
+use super::*;
+
+/// Of three filings, those whose vectors a caller can both score and read.
+async fn scored(caller: &Gateway, session: &Value) -> Vec<String> {
+    let request =
+        json!({"vector": [1, 1, 1, 1], "tokens": [[1, 1, 1, 1]], "exact": true, "session": session});
+    let mut found = ids(&caller.search(request).await);
+    found.sort();
+    for index in &INDEXES[1..] {
+        let read = caller.read(index, json!({"ids": names(0..3), "session": session})).await;
+        let held = read["documents"].as_array().unwrap().iter().filter(|it| !it["revision"].is_null());
+        assert_eq!(Vec::from_iter(held.map(|it| it["id"].as_str().unwrap())), found, "{index}");
+    }
+    found
+}
+
+/// Each filing comes with the text that its vectors name, if any. Returns a session that has all writes so far.
+async fn put(cluster: &Cluster, indexes: &[&str], filings: &[(&Filing, Option<&str>)]) -> Value {
+    for index in indexes {
+        let named = |(filing, text): &(&Filing, Option<&str>)| {
+            with(filing.put(index), json!({"text_sha256": text.map(TextHash::hex_of)}))
+        };
+        cluster.correct(index, Vec::from_iter(filings.iter().map(named))).await;
+    }
+    let mut session = json!("0.0.0");
+    for index in INDEXES {
+        session =
+            cluster.try_write(index, json!({"ops": [], "session": session})).await.unwrap()["session"].take();
+    }
+    session
+}
+
+#[tokio::test]
+async fn vectors_pass_only_beside_the_text_that_they_name_or_if_nothing_was_corrected() {
+    let (cluster, _desk, ann) = with_walled_analyst().await;
+    let (texts, vectors) = INDEXES.split_at(1);
+    let [plain, early, named] = [0, 1, 2].map(Filing::ranked);
+    let later = |it: &Filing| Filing { text: format!("{} as amended", it.text), ..it.clone() };
+    put(&cluster, texts, &[(&plain, None), (&early, None), (&named, None)]).await;
+    // The second's first vectors are those of a correction that has yet to come.
+    let first = [(&plain, None), (&early, Some(&*later(&early).text)), (&named, Some(&*named.text))];
+    assert_eq!(scored(&ann, &put(&cluster, vectors, &first).await).await, names([0, 2]));
+
+    let patches =
+        [0, 2].map(|rank| json!({"op": "patch", "id": name(rank), "revision": 1, "set": {"matter": "M-2"}}));
+    cluster.correct("keyword", patches.to_vec()).await;
+    assert_eq!(scored(&ann, &put(&cluster, &[], &[]).await).await, names([0, 2]));
+
+    let session =
+        put(&cluster, texts, &[(&later(&plain), None), (&later(&early), None), (&later(&named), None)]).await;
+    assert_eq!((scored(&ann, &session).await, scored(&cluster, &session).await), (names([1]), names(0..3)));
+    let session = put(&cluster, vectors, &[(&plain, Some(&later(&plain).text))]).await;
+    assert_eq!(scored(&ann, &session).await, names([0, 1]));
+
+    for (index, hash, cause) in
+        [("dense", "7".into(), "64 hex"), ("keyword", TextHash::hex_of(""), "only a put of vectors")]
+    {
+        let ops = [with(plain.put(index), json!({"text_sha256": hash}))];
+        cluster.try_write(index, json!({"ops": ops})).await.unwrap_err().assert(
+            400,
+            "invalid_request",
+            cause,
+        );
+    }
+}
