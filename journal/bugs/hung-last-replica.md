@@ -16,4 +16,4 @@ The last saved manifest is kept again under a lock of its own. A heartbeat's ans
 `lasting_faults::a_late_spare_takes_over_from_a_last_replica_whose_disk_hangs`, in the simulation. `stress::the_last_checkpoint_is_lent_while_the_next_hangs`, in `tidemark-store`.
 
 ## Cost
-A copy of the manifest in memory. Lending still waits if the disk hangs just as cold tombstones are saved, or if a split's parent must first save a merge.
+A copy of the manifest in memory. A split's parent still waits for its disk if it must first save a merge.

@@ -93,6 +93,11 @@ impl Duty {
         self.0.lock().turn_ends.is_some_and(|end| Instant::now() < end)
     }
 
+    /// Whether there is an erasure that the store has yet to go through.
+    pub fn awaits(&self, store: &Store) -> bool {
+        self.0.lock().newest.is_some_and(|goal| !store.erased().reaches(&goal.cut))
+    }
+
     /// Takes the cut that each kept copy has reached.
     pub fn note_kept(&self, cuts: Vec<Commits>) {
         let least = |a: Commits, b: Commits| Commits::from_fn(|index| a[index].min(b[index]));

@@ -26,6 +26,8 @@ pub(crate) enum Task {
     Open,
     Copy,
     Checkpoint(Index),
+    /// A checkpoint that an erasure waits for, on a disk that has long been too full for any.
+    Erase(Index),
 }
 
 #[derive(Default)]
@@ -60,7 +62,8 @@ impl Health {
 
     /// Forgets the tasks of a store that is closed.
     pub fn forget_checkpoints(&self) {
-        Index::ALL.into_iter().for_each(|index| self.set_stuck(Task::Checkpoint(index), false));
+        let tasks = Index::ALL.into_iter().flat_map(|index| [Task::Checkpoint(index), Task::Erase(index)]);
+        tasks.for_each(|task| self.set_stuck(task, false));
     }
 
     pub fn is_failing(&self) -> bool {

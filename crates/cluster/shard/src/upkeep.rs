@@ -21,6 +21,8 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: u64 = 48 << 20;
 /// Applying pauses here at the latest, so a slow or full disk shows as lag rather than as memory.
 pub(crate) const MAX_UNSAVED_BYTES: u64 = 4 * CHECKPOINT_BYTES;
+/// Merges free a full disk within this time, if they can. After it, a disk that holds up an erasure counts as failing.
+const FULL_DISK_PATIENCE: Duration = Duration::from_secs(300);
 const POLL: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// After checking a file, scrubbing rests this many times as long as that took. So a small store is read
@@ -31,14 +33,14 @@ const LONGEST_SCRUB_REST: Duration = Duration::from_secs(300);
 pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -> Ended {
     // Every larger file is made of a number of checkpoints. At one pace, all replicas would make each merge together.
     let percent = 80 + shard.env.random() % 41;
-    let mut has_failed = false;
+    let mut failing_since: Option<Instant> = None;
     loop {
         let due = Instant::now() + CHECKPOINT_EVERY * percent as u32 / 100;
         // All that is unsaved becomes one file. The rest of its size is left for the steps that are being applied.
         let file_bytes = rewritable_bytes(shard).await;
         let large_bytes = CHECKPOINT_BYTES.min(file_bytes / 2) * percent / 100;
         // A disk that can't save may need the deletes that follow to make room.
-        let pause_bytes = if has_failed { u64::MAX } else { file_bytes / 3 * 2 };
+        let pause_bytes = if failing_since.is_some() { u64::MAX } else { file_bytes / 3 * 2 };
         replica.update(|state| state.max_unsaved_bytes[index] = pause_bytes.min(MAX_UNSAVED_BYTES));
         let is_large = || replica.store.unsaved_bytes(index) > large_bytes;
         // Only a checkpoint says which partition a folder holds, should it move to another address.
@@ -49,9 +51,11 @@ pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -
         }
         let job = move |store: &Store| store.checkpoint(index);
         match attempt(shard, replica, Lane::Io(index), Work::Checkpoint(index), job).await {
-            Ok(saved) => has_failed = saved.is_none(),
+            Ok(saved) => failing_since = saved.is_none().then(|| failing_since.unwrap_or_else(Instant::now)),
             Err(ended) => return ended,
         }
+        let stays_full = failing_since.is_some_and(|since| since.elapsed() >= FULL_DISK_PATIENCE);
+        shard.health.set_stuck(Task::Erase(index), stays_full && shard.erasure.awaits(&replica.store));
     }
 }
 

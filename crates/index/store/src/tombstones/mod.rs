@@ -92,7 +92,7 @@ pub struct SavedTombstones {
     cold: ArcSwap<Cold>,
     /// Held through a change to the cold store. It says whether the last write of its manifest failed, or left other files behind.
     changing: Mutex<bool>,
-    /// Held while that manifest is replaced, and taken before any index's locks.
+    /// Held while a saved manifest is published, and taken before any index's locks. No sync holds it, so a hung disk can still lend.
     naming: Mutex<()>,
 }
 

@@ -73,11 +73,12 @@ impl Store {
     /// Returns whether all other files are gone. If not, the next job tries again.
     fn save_cold(&self, cold: Arc<Cold>) -> Result<bool, StoreError> {
         let tombstones = &self.documents.tombstones;
-        let _naming = tombstones.naming.lock();
         self.disk.sync_dir(FOLDER).map_err(StoreError::io(FOLDER))?;
         state_file::save(&*self.disk, MANIFEST, VERSION, &cold.manifest())
             .map_err(StoreError::io(MANIFEST))?;
+        let naming = tombstones.naming.lock();
         tombstones.publish_cold(cold);
+        drop(naming);
         Ok(self.remove_unnamed_tombstone_files().is_ok())
     }
 

@@ -1,6 +1,6 @@
 //! One fault that never ends stops no write, search, join or erasure.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_api::{ErasurePhase, ErasureState, Op};
@@ -18,6 +18,9 @@ use crate::support::*;
 
 /// The disk's next jobs take years.
 const HUNG_SECONDS: u64 = 1 << 30;
+
+/// A full disk has five minutes to make room, before an erasure goes on without it.
+const FULL_DISK_TIME: Duration = Duration::from_secs(300 + 180);
 
 fn small() -> Shape {
     Shape { partitions: 1, gateways: 1, retention: seconds(5), ..Shape::default() }
@@ -61,6 +64,10 @@ async fn until_ready(cluster: &Cluster, shard: &Address) {
 
 /// Returns the nodes that it went on without.
 async fn assert_erases(client: &Client) -> Vec<Address> {
+    assert_erases_within(client, seconds(180)).await
+}
+
+async fn assert_erases_within(client: &Client, patience: Duration) -> Vec<Address> {
     within(seconds(30), async || client.call(|gateway| async move { gateway.erase().await }).await)
         .await
         .unwrap();
@@ -72,7 +79,7 @@ async fn assert_erases(client: &Client) -> Vec<Address> {
             Err(erasure)
         }
     };
-    let erasure = within(seconds(180), finished).await.expect("the erasure did not finish").unwrap();
+    let erasure = within(patience, finished).await.expect("the erasure did not finish").unwrap();
     erasure
         .nodes
         .into_iter()
@@ -126,6 +133,19 @@ async fn a_borrower_whose_disk_hangs_holds_up_no_erasure() {
     cluster.bed.speed(&borrower).set_disk_time(seconds(HUNG_SECONDS));
     assert_serves(&client).await;
     assert_eq!(assert_erases(&client).await, [borrower]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_goes_on_without_a_shard_whose_disk_stays_full() {
+    let (cluster, client) = loaded(Shape { voters: 1, spare_shards: 1, ..small() }).await;
+    let full = replicas(&cluster, 0).await.remove(0);
+    sleep(seconds(10)).await;
+    cluster.bed.disk(&full).fill();
+    assert_serves(&client).await;
+    assert_eq!(assert_erases_within(&client, FULL_DISK_TIME).await, std::slice::from_ref(&full));
+    assert!(!cluster.is_ready(&full), "it has yet to clean itself");
+    cluster.bed.disk(&full).unfill();
+    cluster.until_healthy(seconds(120)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -202,6 +222,6 @@ async fn with_one_fault(seed: u64) {
     }
     assert_serves(&client).await;
     assert_joins(&cluster, false).await;
-    assert_erases(&client).await;
+    assert_erases_within(&client, if kind == "full" { FULL_DISK_TIME } else { seconds(180) }).await;
     assert_serves(&client).await;
 }
