@@ -56,6 +56,7 @@ pub(super) struct Heard {
     /// A version of the map that was made after this process had started.
     pub started_by: u64,
     failing_since: Option<Duration>,
+    ready_since: Option<Duration>,
 }
 
 impl Observations {
@@ -78,10 +79,13 @@ impl Observations {
         let started_by = earlier.map_or(started_by, |earlier| earlier.started_by);
         let failing_since = earlier.and_then(|earlier| earlier.failing_since).unwrap_or(self.now);
         let failing_since = heartbeat.report.disk.is_failing.then_some(failing_since);
+        let same_partition = earlier.filter(|it| it.heartbeat.report.partition == heartbeat.report.partition);
+        let ready_since = same_partition.and_then(|earlier| earlier.ready_since).unwrap_or(self.now);
+        let ready_since = heartbeat.report.ready.then_some(ready_since);
         if failing_since.is_none() {
             self.before_term.0.remove(&address);
         }
-        let heard = Heard { when: self.now, heartbeat, started_by, failing_since };
+        let heard = Heard { when: self.now, heartbeat, started_by, failing_since, ready_since };
         if self.heard.insert(address, heard).is_none() && takes_partition {
             self.last_arrival = self.now;
         }
@@ -170,6 +174,13 @@ impl Observations {
         let since = self.heard.get(address).and_then(|heard| heard.failing_since);
         let earlier = self.before_term.of(address, NodeState::CatchingUp);
         since.is_some_and(|since| self.now - since + earlier >= REPLACE_FAILING_AFTER)
+    }
+
+    /// For how long a node has said that it is ready, for its present partition.
+    pub(super) fn ready_for(&self, address: &Address) -> Duration {
+        self.live(address)
+            .and_then(|heard| heard.ready_since)
+            .map_or(Duration::ZERO, |since| self.now - since)
     }
 
     pub(super) fn is_lost(&self, address: &Address) -> bool {

@@ -127,18 +127,32 @@ impl Judge<'_> {
             .filter(move |it| it.partition == Some(partition) && !self.seen.is_lost(&it.address))
     }
 
-    /// Whether a child's replicas outlive a zone, if its parent's do.
-    fn is_spread_like_parent(&self, child: Partition, parents: Partitioning) -> bool {
+    /// Whether a child's ready replicas are as safe from a lost disk or zone as its parent's.
+    fn is_safe_like_parent(&self, child: Partition, parents: Partitioning) -> bool {
         let parent =
             parents.partitions().filter(|parent| parent.covers(child)).flat_map(|it| self.living(it));
-        self.zone_rule.allows(parent.map(|it| &it.zone), self.staying(child).map(|it| &it.zone))
+        let is_saved =
+            |it: &&Member| self.ready_report(it).is_some_and(|report| report.checkpointed.is_some());
+        let copies = Vec::from_iter(self.staying(child).filter(is_saved).map(|it| &it.zone));
+        copies.len() >= self.roster.settings.copies_needed()
+            && self.zone_rule.allows(parent.map(|it| &it.zone), copies)
+    }
+
+    /// Whether all of a child's replicas are ready and pass a test. About a third of them may fail it once the rest have been
+    /// ready for as long as a dead one would be waited for. So a replica that is slow or stuck does not hold up a split for good.
+    fn are_all_but_stragglers(&self, child: Partition, test: impl Fn(&Report) -> bool) -> bool {
+        let (passing, stragglers): (Vec<_>, Vec<_>) =
+            self.staying(child).partition(|replica| self.ready_report(replica).is_some_and(&test));
+        let have_waited =
+            passing.iter().all(|replica| self.seen.ready_for(&replica.address) >= REPLACE_AFTER);
+        stragglers.is_empty() || (have_waited && stragglers.len() <= passing.len().div_ceil(2))
     }
 
     fn ready_report(&self, member: &Member) -> Option<&Report> {
         self.copies.report(member).filter(|report| report.ready && member.state == NodeState::Ready)
     }
 
-    /// Whether all the children's replicas keep up, and each child is as safe from a lost disk or zone as its parent.
+    /// Whether the children's replicas keep up, and each child is as safe from a lost disk or zone as its parent.
     fn can_switch(&self, children: Partitioning) -> bool {
         let served = served(self.roster, self.seen);
         let keeps_up = |report: &Report| {
@@ -146,13 +160,12 @@ impl Judge<'_> {
                 && report.applied_ms.iter().all(|(index, ms)| ms + MOST_LAG_MS >= served[index].by_best_ms)
         };
         children.partitions().all(|child| {
-            self.staying(child).count() >= self.roster.settings.copies_needed()
-                && self.is_spread_like_parent(child, self.roster.partitionings().serving)
-                && self.staying(child).all(|replica| self.ready_report(replica).is_some_and(keeps_up))
+            self.is_safe_like_parent(child, self.roster.partitionings().serving)
+                && self.are_all_but_stragglers(child, keeps_up)
         })
     }
 
-    /// Whether all the children's replicas are ready, and enough of each can go on from the log alone: as many as trimming
+    /// Whether the children's replicas are ready, and enough of each can go on from the log alone: as many as trimming
     /// waits for. A dead one counts by what it last saved, since only the parents' shards may be left to replace it.
     fn can_retire(&self) -> bool {
         let needed = needed_to_trim(self.roster, self.seen);
@@ -168,7 +181,7 @@ impl Judge<'_> {
             let all = self.roster.members().filter(|it| it.partition == Some(child));
             needed[usize::from(child.number)].is_met_by(all.filter(is_settled).map(|replica| &replica.zone))
                 && self.staying(child).any(|replica| is_settled(&replica))
-                && self.staying(child).all(|replica| self.ready_report(replica).is_some())
+                && self.are_all_but_stragglers(child, |_| true)
         };
         let children = self.roster.partitionings().serving;
         self.seen.listened() >= self.seen.serving_since + RETIRE_AFTER

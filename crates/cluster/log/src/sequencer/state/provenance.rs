@@ -77,7 +77,7 @@ impl Provenance {
                 self.restored.awaited = Some(Awaited::Admin);
                 self.restored.complete_through.take().is_some()
             }
-            StandIn::Loss => self.loss.writes_through.take().is_some(),
+            StandIn::Loss => self.loss.accept(now.commit),
         }
     }
 

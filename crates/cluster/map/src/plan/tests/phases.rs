@@ -145,3 +145,28 @@ fn a_split_that_has_served_is_not_cancelled_on_a_map_that_was_set_back() {
     cluster.wait(40);
     assert_eq!(cluster.roster.settings.partitions, 2);
 }
+
+#[test]
+fn a_split_ends_without_one_replica_of_three_that_trails_or_is_stuck() {
+    for is_stuck in [false, true] {
+        let mut cluster = Cluster::new(1, 3);
+        cluster.start(Role::Shard, "a1 a2 a3 a-spare1 a-spare2 a-spare3 a-spare4 a-spare5 a-spare6");
+        cluster.settle();
+        cluster.wait(40);
+        begin(&mut cluster.roster, 2).unwrap();
+        cluster.wait(1);
+        let timely = cluster.names(|member| member.role == Role::Shard && &*member.address != "a-spare1");
+        for name in timely.split(' ') {
+            cluster.running.get_mut(name).unwrap().report.applied_ms =
+                tidemark_core::PerIndex::from_fn(|_| 9000);
+        }
+        cluster.checkpoint(&timely, "1.1.1");
+        if !is_stuck {
+            cluster.checkpoint("a-spare1", "1.1.1");
+        }
+        cluster.wait(29);
+        assert_eq!(cluster.roster.settings.partitions, 1);
+        cluster.wait(15);
+        assert_eq!((cluster.roster.settings.partitions, cluster.roster.splits.other), (2, None));
+    }
+}

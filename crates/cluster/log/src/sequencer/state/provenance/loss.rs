@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Timestamp, WholeThrough,
+    Allowances, Commit, CommitStamp, Since, Timestamp, WholeThrough,
     record::{BatchId, Record},
 };
 use tidemark_wire::recovery::Recovery;
@@ -30,6 +30,8 @@ pub struct Loss {
     pub to_rewind: BTreeSet<String>,
     /// The time from which the known writers must deliver again, until an admin accepts the loss.
     pub writes_through: Option<Timestamp>,
+    /// The commits at which losses were accepted. Only a leader's orders depend on it.
+    pub accepted: Since<8, BTreeSet<Commit>>,
 }
 
 impl Loss {
@@ -59,7 +61,24 @@ impl Loss {
             last_whole = Some(record.stamp);
         }
         let stamps = last_whole.into_iter().chain(rest.map(|record| record.stamp));
-        stamps.map(|stamp| self.writes_whole_at(&stamp, allowances)).min()
+        let whole_at =
+            |stamp| self.accepted_loss_at(&stamp).unwrap_or_else(|| self.writes_whole_at(&stamp, allowances));
+        stamps.map(whole_at).min()
+    }
+
+    /// What [`Self::SOURCE_TIME`] stood for in a commit between a recovery and the acceptance of its loss.
+    fn accepted_loss_at(&self, stamp: &CommitStamp) -> Option<Timestamp> {
+        let (resumed, whole) = self.past.range(..=stamp.commit).next_back()?;
+        let accepted = self.accepted.0.range(resumed..).next()?;
+        (stamp.source_time == Some(Self::SOURCE_TIME) && stamp.commit < *accepted)
+            .then(|| whole.writes.min(stamp.time))
+    }
+
+    /// Returns whether there was a loss to accept.
+    pub fn accept(&mut self, commit: Commit) -> bool {
+        let had_loss = self.writes_through.take().is_some();
+        self.accepted.0.extend(had_loss.then_some(commit));
+        had_loss
     }
 
     /// Notes the last of `recoveries`, which resumes at `now`, and returns its first lost commit.

@@ -61,6 +61,22 @@ fn after_a_recovery_only_an_admin_can_vouch_for_any_source_time() {
 }
 
 #[test]
+fn a_second_loss_sends_writers_back_to_the_first_unless_one_has_claimed_nothing_since() {
+    for (has_new_writer, expected) in [(false, 90_000), (true, 0)] {
+        let mut log = Log::after_100_seconds();
+        log.run_now(watermark("known", 90_000)).unwrap();
+        log.force_recovery();
+        let commit = log.run_now(write(1)).unwrap().commit;
+        log.trim = Trim { checkpointed: commit, unwanted: commit, slack_bytes: 0 };
+        log.run_now(write(2)).unwrap();
+        log.run_now(Action::RemoveWriter(StandIn::Loss.to_string())).unwrap();
+        has_new_writer.then(|| log.run_now(watermark("new", 0)).unwrap());
+        let lost = log.state.untrimmed_batches().into_iter().map(|batch| batch.id).next_back();
+        assert_eq!(log.state.writes_whole_through(&lost.into_iter().collect()), Timestamp(expected));
+    }
+}
+
+#[test]
 fn an_opening_does_not_vouch_for_a_first_writer_that_only_the_lost_commits_knew() {
     let mut log = Log::after_100_seconds();
     log.force_recovery();
