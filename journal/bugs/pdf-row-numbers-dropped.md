@@ -6,7 +6,7 @@
 
 **Cause.** Any long column of 1, 2, 3 was taken for line numbers.
 
-**Fix.** A column stays if it has a heading or rules, or if each number has a row that does not run on. Numbers that are dropped are named. Keeping all was rejected, since ruled paper's need not be level with its lines.
+**Fix.** A column stays if it has a heading or rules, or if each number has a row that does not run on. Asking a quarter of a full page's lines to run on kept the numbers on the first pages of 3 opinions in 12, and cost `/p` a point in `benchmarks/pdf_text.py`. Two lines now do. Numbers that are dropped are named. Keeping all was rejected, since ruled paper's need not be level with its lines.
 
 **Test.** `a_tables_numbers_and_dates_stay_in_their_rows` in import's `pdf_content.rs`.
 

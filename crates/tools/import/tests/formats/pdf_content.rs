@@ -137,3 +137,12 @@ fn letters_that_are_spaced_one_by_one_make_words_and_digits_do_not() {
     }
     assert_eq!(singly("123456"), "1 2 3 4 5 6");
 }
+
+#[test]
+fn a_full_page_of_ruled_paper_loses_its_numbers_with_a_warning() {
+    let text = |number| if number % 10 == 0 { "and so it ends." } else { "Argued for the petitioner in May" };
+    let row = |it: u32| line(50, 724 - 24 * it, 12, &it.to_string()) + &line(90, 724 - 24 * it, 12, text(it));
+    let document = strictly(String::from_iter((1..=25).map(row))).unwrap();
+    assert!(!document.text.contains(char::is_numeric), "{document:?}");
+    assert_eq!(document.left_out, ["the line numbers of page 1"]);
+}

@@ -69,8 +69,9 @@ fn is_ruling(column: &[&Word], words: &[Word], canvas: &Canvas) -> bool {
         pair[0].len() >= PROSE_WORDS
             && start.is_some_and(|it| it.letters[0].text.starts_with(char::is_lowercase))
     };
-    let is_prose = 4 * lines.windows(2).filter(runs_on).count() >= column.len();
+    let running = lines.windows(2).filter(runs_on).count();
+    let is_prose = 4 * running >= column.len();
     let is_even = column.windows(2).all(|pair| (pair[1].base - pair[0].base - step).abs() < 0.2 * step);
     let is_paper = column.len() >= RULED_LINES && is_even && height > 0.6 * canvas.bounds.height();
-    is_in_margin && !is_table && (is_prose || (is_paper && lines.iter().any(Vec::is_empty)))
+    is_in_margin && !is_table && (is_prose || (is_paper && (running > 1 || lines.iter().any(Vec::is_empty))))
 }
