@@ -15,6 +15,11 @@ def sent(tokens: list[list[float]]) -> Any:
     return json.loads(encode_op(Put("a", 1, tokens=tokens)))["tokens"]
 
 
+def test_a_put_sends_a_texts_hash_only_if_it_has_one() -> None:
+    assert json.loads(encode_op(Put("a", 1, vector=[1.0], text_sha256="ab")))["text_sha256"] == "ab"
+    assert b"text_sha256" not in encode_op(Put("a", 1, vector=[1.0]))
+
+
 def test_a_put_sends_its_tokens_as_bytes_unless_that_is_too_coarse() -> None:
     rounded = sent([[127, -3.2], [10, -254]])
     assert np.frombuffer(base64.b64decode(rounded["int8"]), np.int8).tolist() == [127, -3, 5, -127]

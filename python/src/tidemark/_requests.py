@@ -25,6 +25,8 @@ class Put:
     fields: Mapping[str, Any] | None = None
     vector: ArrayLike | None = None
     tokens: ArrayLike | None = None
+    text_sha256: str | None = None
+    """With vectors: `hashlib.sha256(text.encode()).hexdigest()` of the text that they were made of."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -141,7 +143,9 @@ def encode_op(op: Op) -> bytes:
     try:
         if op.tokens is not None:
             content["tokens"] = _rounded(_floats("tokens", op.tokens, dimensions=2))
-        return encode({"op": "put", "id": op.id, "revision": op.revision, **content})
+        return encode(
+            {"op": "put", "id": op.id, "revision": op.revision, **content} | {"text_sha256": op.text_sha256}
+        )
     except (TypeError, ValueError) as error:
         error.add_note(f"in the put of {op.id!r}")
         raise

@@ -4,7 +4,7 @@ use std::{collections::HashMap, mem, sync::Arc};
 
 use rayon::prelude::*;
 use tidemark_client::api::{Op, Tokens, Vector};
-use tidemark_core::{DocKey, Index, PerIndex, Revision};
+use tidemark_core::{DocKey, Index, PerIndex, Revision, TextHash};
 
 use crate::{BadInput, Error, Filing, Input, Place, blanks, conflicts, repeats::Replaced};
 
@@ -53,7 +53,7 @@ impl Batch {
         mut filing: Filing,
         made: Option<(Vector, Tokens)>,
         is_replaced: PerIndex<bool>,
-        input: &Input,
+        Batcher { input, names_texts, .. }: &Batcher,
     ) {
         self.filings += 1;
         self.input_bytes += filing.bytes() as u64;
@@ -64,6 +64,9 @@ impl Batch {
             filing.vector.get_or_insert(vector);
             filing.tokens.get_or_insert(tokens);
         }
+        let has_vectors = filing.vector.is_some() || filing.tokens.is_some();
+        let hash = filing.text.as_deref().filter(|_| *names_texts && has_vectors).map(TextHash::hex_of);
+        let named = |put| Op { text_sha256: hash.clone(), ..put };
         filing.text.take_if(|_| is_replaced.keyword);
         filing.vector.take_if(|_| is_replaced.dense);
         filing.tokens.take_if(|_| is_replaced.token);
@@ -82,8 +85,8 @@ impl Batch {
             self.compared.push(filing.id.clone());
         }
         let Filing { id, revision, text, fields, vector, tokens, .. } = filing;
-        self.ops.dense.extend(vector.map(|vector| Op::put_vector(&id, revision, vector.0)));
-        self.ops.token.extend(tokens.map(|tokens| Op::put_tokens(&id, revision, tokens)));
+        self.ops.dense.extend(vector.map(|vector| named(Op::put_vector(&id, revision, vector.0))));
+        self.ops.token.extend(tokens.map(|tokens| named(Op::put_tokens(&id, revision, tokens))));
         self.ops.keyword.extend(text.map(|text| Op::put_text(id, revision, text, fields)));
     }
 
@@ -95,6 +98,8 @@ impl Batch {
 pub struct Batcher<'a> {
     pub input: &'a Input,
     pub encode: Option<Encode>,
+    /// Whether vectors go with the hash of their row's text. Before level 8, a gateway may refuse that.
+    pub names_texts: bool,
     pub replaced: &'a Replaced,
     /// Takes each batch, and says whether more are wanted.
     pub send: &'a dyn Fn(Batch) -> bool,
@@ -158,7 +163,7 @@ impl Batcher<'_> {
                 filing,
                 made,
                 self.replaced.of(number),
-                self.input,
+                self,
             );
             if open.take_if(|batch| batch.is_full()).is_some_and(|batch| !(self.send)(batch)) {
                 return Ok(false);

@@ -19,7 +19,7 @@ use tidemark_client::{
     Client, Loaded, Loader,
     api::{MadeBy, Op, OpKind, Session, Status, Wait, Withheld, WriteRequest},
 };
-use tidemark_core::{Commit, DocKey, Index, PerIndex};
+use tidemark_core::{Commit, DocKey, Index, Level, PerIndex};
 use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
@@ -182,14 +182,22 @@ impl Import {
         let (sender, mut batches) = mpsc::channel(BATCHES_IN_FLIGHT);
         let (input, encode, progress) = (self.input.clone(), self.encode.clone(), self.progress.clone());
         let (hash, replaced) = (self.survey.hash, self.survey.replaced.clone());
+        let names_texts = self.status.level >= Level::L8.number();
         let reader = tokio::task::spawn_blocking(move || {
             let skipped = |bytes| {
                 progress.inc(bytes);
                 progress.reset_eta();
             };
             let send = |batch| sender.blocking_send(batch).is_ok();
-            Batcher { input: &input, encode, replaced: &replaced, send: &send, skipped: &skipped }
-                .run(resumed_after, hash)
+            Batcher {
+                input: &input,
+                encode,
+                names_texts,
+                replaced: &replaced,
+                send: &send,
+                skipped: &skipped,
+            }
+            .run(resumed_after, hash)
         });
 
         let mut done = resumed_after;

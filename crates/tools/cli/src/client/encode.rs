@@ -26,7 +26,7 @@ use tidemark_client::{
         WriteRequest,
     },
 };
-use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision, Timestamp};
+use tidemark_core::{Commit, Commits, DocKey, Index, Level, PerIndex, Revision, TextHash, Timestamp};
 use tidemark_import::Encode;
 
 use super::{
@@ -118,6 +118,8 @@ struct Encoder {
     client: Client,
     encode: Encode,
     made_by: MadeBy,
+    /// Whether vectors go with the hash of their text. Before level 8, a gateway may refuse that.
+    names_texts: bool,
     writer: Option<String>,
     file: PathBuf,
     bookmark: Bookmark,
@@ -168,6 +170,7 @@ pub async fn run(mut args: Args) -> Result<()> {
             _ => loaded.filings,
         },
         made_by,
+        names_texts: false,
         writer: args.follow.then_some(args.writer),
         file,
         trusts_vectors: args.trust_vectors,
@@ -367,6 +370,8 @@ impl Encoder {
         if wanted.is_empty() {
             return Ok(());
         }
+        // An upgrade may be finished while it runs.
+        self.names_texts = self.names_texts || self.client.status().await?.level >= Level::L8.number();
         // The stamps come before the texts are read, so that no vector of an older text beats one of a later text.
         self.write_empty(None).await?;
         let loader = Loader::new(self.client.clone(), PATIENCE)
@@ -418,12 +423,16 @@ impl Encoder {
             Vec::from_par_iter(texts.into_par_iter().with_max_len(1).map(|it| (encode(&it.text), it)))
         };
         let (mut ops, mut encoded) = (PerIndex::<Vec<Op>>::default(), Vec::new());
-        for (made, Text { id, revision, .. }) in tokio::task::spawn_blocking(work).await? {
+        for (made, Text { id, revision, text }) in tokio::task::spawn_blocking(work).await? {
             match made {
                 Ok((vector, tokens)) => {
-                    ops.dense.push(Op::put_vector(&id, revision, vector.0));
+                    let text_sha256 = self.names_texts.then(|| TextHash::hex_of(&text));
+                    ops.dense.push(Op {
+                        text_sha256: text_sha256.clone(),
+                        ..Op::put_vector(&id, revision, vector.0)
+                    });
                     encoded.push(DocKey::of(&id));
-                    ops.token.push(Op::put_tokens(id, revision, tokens));
+                    ops.token.push(Op { text_sha256, ..Op::put_tokens(id, revision, tokens) });
                 }
                 Err(cause) => {
                     note(format!("Warning: {id:?} could not be encoded: {cause}"));

@@ -120,6 +120,21 @@ async fn a_text_that_is_set_back_is_encoded_again_and_a_new_follower_vouches_for
 }
 
 #[tokio::test]
+async fn import_and_encode_name_the_text_of_their_vectors() {
+    let (cluster, _, desk) = start().await;
+    let hash = format!(r#""text_sha256":"{}""#, tidemark_core::TextHash::hex_of("tax"));
+    let refuse_unnamed = move |path: &str, body: &axum::body::Bytes| {
+        let body = String::from_utf8_lossy(body);
+        (!path.contains("keyword") && body.contains(r#""put""#) && !body.contains(&hash)).then_some(400)
+    };
+    let proxy = crate::imports::serve_proxy(&cluster, refuse_unnamed, |_| async {}).await;
+    desk.write("f.jsonl", [json!({"id": "a", "text": "tax"})]);
+    assert_eq!(desk.json(&proxy, "import f.jsonl").await["written"]["token"], 1);
+    cluster.write("keyword", json!([text("b", 1, "tax")])).await;
+    assert_eq!(desk.json(&proxy, "encode --trust-vectors").await["encoded"], 1);
+}
+
+#[tokio::test]
 async fn a_withheld_text_is_encoded_only_once_it_is_released() {
     let (cluster, encoder, desk) = start().await;
     desk.run(&cluster, "seal --where docket=b --forever").await.unwrap();

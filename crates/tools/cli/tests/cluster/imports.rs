@@ -449,7 +449,7 @@ pub async fn proxy_after<F: Future<Output = ()> + Send + 'static>(
     serve_proxy(gateway, |_, _| None, after).await
 }
 
-async fn serve_proxy<F: Future<Output = ()> + Send + 'static>(
+pub async fn serve_proxy<F: Future<Output = ()> + Send + 'static>(
     gateway: &Gateway,
     intercept: impl Fn(&str, &Bytes) -> Option<u16> + Send + Sync + 'static,
     after: impl Fn(&str) -> F + Send + Sync + 'static,
