@@ -240,6 +240,7 @@ def main() -> None:
     }
     client = Client(options.url.split(","), secrets, options.ca, options.history, header)
     run = Run(client, Pool(**shape), [path.name for path in options.analyst_key_files])
+    run.insist("admin", "GET", "/v1/status", None, first_status=True)
     run.copies = Copies(client) if options.copies else None
     writers = [Writer(run, index, number) for number in range(WRITERS_PER_INDEX) for index in INDEXES]
     load(run, writers, options.documents)

@@ -35,6 +35,8 @@ class Events:
         self.calms = [event for event in events if event["kind"] == "calm"]
         self.searches = [record for record in records if record["kind"] in SEARCHES]
         self.rounds = [record for record in records if "canary" in record and record["status"] == 200]
+        statuses = (r["answer"] for r in records if "first_status" in r and r["status"] == 200)
+        self.first_level: int = next(statuses)["level"]
         self.has_erasures = any(record["kind"] == "erase" for record in records)
 
     def pause(self, outage: Json) -> float:
@@ -69,13 +71,19 @@ class Events:
                     else:
                         yield "upgrade.answered", False, search
 
-    def hides_from_scores(self, *records: Json) -> set[bool]:
-        """Whether these were answered at level 8 or later. It has both values if that may differ."""
-        start, end = min(it["start"] for it in records), max(it["end"] for it in records)
+    def hides_from_scores(self, record: Json) -> set[bool]:
+        """Whether it was answered at level 8 or later. It has both values if either may be so."""
+        if self.first_level >= HIDING_LEVEL or may_differ(record):
+            return {True}
         for it in self.upgrades:
-            if it["levels"][0] < HIDING_LEVEL and start < it["end"]:
-                return {False} if end < it["start"] else {False, True}
-        return {True}
+            if it["level"] >= HIDING_LEVEL and it["start"] <= record["end"]:
+                return {True} if it["end"] <= record["start"] else {False, True}
+        return {False}
+
+    def score_alike(self, first: Json, later: Json) -> bool:
+        """Whether two searches at the same commits had the same statistics."""
+        is_same_level = may_differ(first) == may_differ(later)
+        return is_same_level or self.first_level >= HIDING_LEVEL or "text" not in later["request"]
 
     def ends_cursor(self, previous: Json, record: Json) -> bool:
         """Whether the rules may have changed between a list's pages."""

@@ -266,8 +266,13 @@ def torment(cluster: Ordeal, options: argparse.Namespace) -> None:
     end = time.monotonic() + options.seconds
     faults = cluster.rng.sample(options.faults, len(options.faults))
     faults = options.faults[::-1] if options.in_order else faults
+    # A cluster can be upgraded only once.
+    repeatable = [fault for fault in options.faults if fault not in UPGRADE_FAULTS]
     while faults if options.once or options.in_order else time.monotonic() < end:
-        faults = faults or cluster.rng.sample(options.faults, len(options.faults))
+        faults = faults or cluster.rng.sample(repeatable, len(repeatable))
+        if not faults:
+            time.sleep(STATUS_SECONDS)
+            continue
         if options.faketime and cluster.rng.random() < 0.5:
             is_late = end - time.monotonic() < options.seconds / 5
             cluster.skew_clocks((*CLOCK_LEADS, 60, -60) if is_late else CLOCK_LEADS)

@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 
 from corpus import Json
 
-FORMAT = 5
+FORMAT = 6
 HISTORY = "history.jsonl.gz"
 # The file beside a history in which faults.py notes lost zones and splits, by the same clock.
 EVENTS = "events.jsonl"

@@ -122,6 +122,9 @@ class Judge:
             yield from withheld.settlement(record, Seals(self.withholdings, record))
         elif kind == "holds":
             yield from self.holds(record)
+        elif kind == "hold" and "session" in record["answer"]:  # A gateway of 0.6.0 returns none.
+            returned, at = numbers(record["answer"]["session"]), record["answer"]["at"]
+            yield "session.returned", all(returned[index] >= at[index] for index in INDEXES), (at, returned)
         elif kind == "receipt":
             yield from repeats.receipt(
                 self.numbered[record["cites"]],
@@ -150,14 +153,13 @@ class Judge:
             yield from self.erasures.spread(record, seals)
         if "repeats" in record:
             first = self.numbered[record["repeats"]]
-            if "text" not in record["request"] or len(self.events.hides_from_scores(first, record)) == 1:
+            if self.events.score_alike(first, record):
                 both = record | {"start": first["start"]}
                 yield from repeats.repeat(first, record, seals, partial(self.moves, both))
         if record["kind"] == "page" and ("sort" in record["request"] or not record["answer"]["cursor"]):
-            pages = self.pages(record)
-            yield from repeats.paging(
-                self.numbered[record["whole"]], pages, Seals(self.withholdings, pages[0]), seals
-            )
+            whole, pages = self.numbered[record["whole"]], self.pages(record)
+            if self.events.score_alike(whole, pages[0]):
+                yield from repeats.paging(whole, pages, Seals(self.withholdings, pages[0]), seals)
         if "at" in record["request"]:
             yield "repeatable.hold" if "hold" in record else "repeatable.retention", True, None
 
@@ -261,7 +263,8 @@ class Judge:
                     and record["end"] < expires
                     and not self.erasures.may_have_ended(hold, record)
                 ):
-                    is_listed = hold.items() <= listed.get(hold["id"], {}).items()
+                    terms = {name: value for name, value in hold.items() if name != "session"}
+                    is_listed = terms.items() <= listed.get(hold["id"], {}).items()
                     yield "holds.listed", is_listed and old["key"] in (None, hold["owner"]), hold
 
     def refusal(self, record: Json) -> Iterator[Verdict]:

@@ -43,6 +43,9 @@ def follow(cluster: Cluster, followers: ExitStack, binary: str, *words: str) -> 
 def follow_runbook(cluster: Cluster, fault: str, new: str, followers: ExitStack) -> None:
     old = cluster.binary
     level = cluster.wait_for("answer", lambda _: True)["level"]
+    returning = [cluster.rng.choice(cluster.having(role)) for role in ("log", "shard") if fault == "upgrade"]
+    for node in returning:
+        node.back_up()
     start, crowded, misses = time.monotonic(), crowding.watch(), Misses(cluster)
     time.sleep(LEAD_SECONDS)
     order = [node for role in ("log", "shard", "gateway") for node in cluster.having(role)]
@@ -76,9 +79,8 @@ def follow_runbook(cluster: Cluster, fault: str, new: str, followers: ExitStack)
     misses.make_up(cluster.urls, answered_since=calm_until)
     excuses = {"crowded": list(crowded), "answered_again": misses.answered_again}
     cluster.record("calm", start, until=calm_until, stops=cluster.stops, **excuses)
-    if fault == "upgrade":
-        for role in ("log", "shard"):
-            return_from_before(cluster, cluster.rng.choice(cluster.having(role)), old)
+    for node in returning:
+        return_from_before(cluster, node, old)
     if follower.poll() is not None:
         raise SystemExit("the backup's follower has ended")
 
