@@ -64,7 +64,7 @@ def stop_timers(page):
 
 def close_dialog(page):
     page.keyboard.press("Escape")
-    wait_until(page, "!document.querySelector('dialog').open && history.state === null")
+    wait_until(page, "!document.querySelector('dialog').open && !history.state?.dialog")
 
 
 def option(page, label):

@@ -2,7 +2,7 @@
 
 import pytest
 from conftest import running_cluster
-from console import cite, load, needs_browser, notes, paste, seal, search, titles, wait_until
+from console import cite, close_dialog, load, needs_browser, notes, paste, seal, search, titles, wait_until
 from playwright.sync_api import expect
 
 pytestmark = needs_browser
@@ -75,6 +75,31 @@ def test_cite_says_when_it_could_not_look_for_the_page(page):
     assert "[Unknown: the page, and whether" in quotation(page, "frisk")
 
 
+OWN_SIGNS = {
+    "subdivision": "The subdivision (a)[1] controls.",
+    "clause": "The clause reads: '[1] The Times and Places' and so on.",
+    "index": "The index of buffer[2] and No.[3] is wrong.",
+    "unreported": "The unreported case is 2010 WL 3386569, at *3 (1st Cir.).",
+    "burglar": "The burglar was 5' 5\" tall.",
+}
+
+
+@pytest.mark.parametrize("options", ["", "&passages=on"])
+def test_cite_changes_no_sign_of_the_authors(url, page, options):
+    sentences = [*OWN_SIGNS.values(), "A replevin[4] is *{next} not detinue."]
+    pages = [f"*{2 * n + 31} {FILLER * 9}{it.format(next=2 * n + 32)}\n\n" for n, it in enumerate(sentences)]
+    text = "".join(f"{it}{FILLER * 9}*{2 * n + 32} {FILLER * 9}" for n, it in enumerate(pages[:-1]))
+    text += f"{pages[-1]}{FILLER * 9}*43 Yes.\n\nNOTES\n\n[1] One.\n\n[4] Four."
+    load(url, [case("Sign v. Author", "403 U.S. 30", f"{COURT}So. {text}")])
+    for word, sentence in (OWN_SIGNS | {"replevin": "A replevin is not detinue."}).items():
+        page.goto(f"{url}/#search?q={word}{options}")
+        expect(page.locator(".snippet").first).to_contain_text(word)
+        cite(page, 0)
+        copied = page.get_by_label("Quotation").input_value()
+        assert sentence in copied and ("footnote omitted" in copied) == (word == "replevin")
+        close_dialog(page)
+
+
 def test_each_citation_has_its_own_name(page):
     paste(page, "Terry v. Ohio, No. 67 (U.S. 1968); Doe v. Roe, 392 U.S. 1 (1968).")
     expect(page.locator(".finding.bad")).to_contain_text("Doe v. Roe, 392 U.S. 1 (1968)Another name")
@@ -137,6 +162,15 @@ def test_back_never_replaces_a_corrected_draft(page, steps):
     expect(page.get_by_label("Draft")).to_have_value(f"It is new. See {TERRY}.")
     page.reload()
     expect(page.get_by_label("Draft")).to_have_value(f"It is new. See {TERRY}.")
+
+
+def test_a_reload_keeps_a_draft_whose_link_was_followed(page):
+    paste(page, TERRY)
+    page.get_by_role("link", name="Link to these findings").click()
+    page.get_by_role("link", name="Search", exact=True).click()
+    page.reload()
+    page.get_by_role("link", name="Briefs").click()
+    expect(page.get_by_label("Draft")).to_have_value(TERRY)
 
 
 def test_a_withheld_finding_is_marked_and_counts_as_a_fault(url, page):

@@ -197,6 +197,39 @@ def test_a_step_beyond_another_site_is_blanked_for_the_next_person(browser, url,
             assert_no_trace(page)
 
 
+def test_a_person_whose_key_has_expired_can_sign_out(browser, url, folder):
+    with browsing(browser, url) as page:
+        signed_in(page, token(folder, sub="bob"), "bob")
+        leave_traces(page)
+        expire(page)
+        page.get_by_role("button", name="Sign out").click()
+        signed_in(page, token(folder, sub="bob", tidemark_filter=WALL), "bob")
+        assert_no_trace(page)
+
+
+def test_back_finds_nothing_of_the_last_person_in_a_browser_without_the_navigation_api(browser, url, folder):
+    with browsing(browser, url) as page:
+        page.add_init_script("Object.defineProperty(window, 'navigation', {value: undefined})")
+        page.reload()
+        signed_in(page, token(folder, sub="bob"), "bob")
+        leave_traces(page)
+        for name in "Cluster", "Briefs":
+            page.get_by_role("link", name=name).click()
+        page.get_by_role("button", name="Sign out").click()
+        signed_in(page, token(folder, sub="ann", tidemark_filter=WALL), "ann")
+        browser_itself = page.context.new_cdp_session(page)
+        history = browser_itself.send("Page.getNavigationHistory")["entries"]
+        [cluster], [link] = (
+            [it["id"] for it in history if word in it["url"]] for word in ("#cluster", "tmr1_")
+        )
+        # This loads Bob's page again, so the step before it loads nothing.
+        browser_itself.send("Page.navigateToHistoryEntry", {"entryId": cluster})
+        expect(page.locator("#cluster-view")).to_be_visible()
+        browser_itself.send("Page.navigateToHistoryEntry", {"entryId": link})
+        expect(page.locator("#search-view")).to_be_visible()
+        assert_no_trace(page)
+
+
 def test_a_key_that_follows_an_expired_one_finds_nothing_of_its_holder(browser, url, folder):
     with browsing(browser, url) as page:
         signed_in(page, token(folder, sub="bob"), "bob")

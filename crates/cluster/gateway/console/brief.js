@@ -7,7 +7,7 @@ import { byId, count, element, notice, time } from "./dom.js";
 import { hasFault, markedDraft, placesOf } from "./findings.js";
 import { commitsView, currentAsOf, leftOutOf, stalenessOf, STALE_MS } from "./freshness.js";
 import { refusal } from "./refusal.js";
-import { keepOnLeaving } from "./tab.js";
+import { VISITED, keepOnLeaving } from "./tab.js";
 import { SealWatch } from "./watch.js";
 
 const MOST_BYTES = 2 ** 20;
@@ -181,7 +181,7 @@ async function checkFile(file) {
 const typedDraft = () => (form.elements.text.value === linkedDraft ? "" : form.elements.text.value);
 
 /** The address must not name findings that are no longer those on show. */
-const forgetLink = () => location.hash.startsWith("#check?") && history.replaceState(null, "", "#check");
+const forgetLink = () => location.hash.startsWith("#check?") && history.replaceState(VISITED, "", "#check");
 
 /** Back, Forward and a reload, which are each `isReturn`, never put a link's draft in the place of a typed one. */
 export function showCheck(params, isReturn) {
@@ -195,7 +195,9 @@ export function showCheck(params, isReturn) {
 
 // The browser's own memory of forms is off, as it would outlast a sign-out.
 form.elements.text.value = sessionStorage.getItem("draft") ?? "";
-keepOnLeaving("draft", () => (typedDraft().length > 2 * MOST_BYTES ? "" : typedDraft()));
+if (sessionStorage.getItem("is linked") === "true") linkedDraft = form.elements.text.value;
+keepOnLeaving("draft", () => (form.elements.text.value.length > 2 * MOST_BYTES ? "" : form.elements.text.value));
+keepOnLeaving("is linked", () => !typedDraft());
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();

@@ -1,6 +1,7 @@
 // The one dialog. It is a step in the browser's history, so Back closes it and Forward opens it again.
 
 import { byId } from "./dom.js";
+import { VISITED } from "./tab.js";
 
 /** What opens the dialog of each step again. It asks the cluster anew, since the filing may have been sealed. */
 const reopeners = new Map();
@@ -32,7 +33,7 @@ export function followHistory() {
   const reopen = reopeners.get(history.state?.dialog);
   if (reopen) return reopen();
   // A step from before a reload has nothing to open.
-  history.replaceState(null, "");
+  history.replaceState(VISITED, "");
   byId("dialog").close();
 }
 

@@ -11,7 +11,7 @@ import { isSignedInByProxy, showPerson, takeKeys } from "./person.js";
 import { keepPlace, keptPlace } from "./place.js";
 import { DAMAGED, showReceipt } from "./receipt.js";
 import { asksForSomething, fillForm, showSearch } from "./search.js";
-import { blankStep, clearHistory, isEarlierPersons, isRevisit, noteAddress } from "./tab.js";
+import { VISITED, blankStep, clearHistory, isEarlierPersons, isRevisit, noteAddress } from "./tab.js";
 
 // Nothing below runs in a page that is being replaced.
 if (!(await clearHistory()) || (isSignedInByProxy() && !(await showPerson()))) await new Promise(() => {});
@@ -26,7 +26,7 @@ let shown = {};
 /** Where the reader was in the findings on leaving them. */
 let findingsScrollY = 0;
 let leavingCluster = new AbortController();
-/** How the address last changed. It is "traverse" for Back and Forward, and unknown in a browser that does not say. */
+/** How the address last changed. It is "traverse" for Back and Forward. */
 let move;
 
 /** A tab that nobody sees asks nothing, and so shows nothing until it has asked again. */
@@ -108,7 +108,7 @@ byId("query").addEventListener("submit", (event) => {
     return event.target.reportValidity();
   }
   const hash = searchAddress(filled);
-  if (hash !== location.hash) history.pushState(null, "", hash);
+  if (hash !== location.hash) history.pushState(VISITED, "", hash);
   route();
 });
 
@@ -120,13 +120,14 @@ byId("search-tab").addEventListener("click", (event) => {
   if (event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
   if (event.target.hash === location.hash) return;
-  history.pushState(null, "", event.target.hash);
+  history.pushState(VISITED, "", event.target.hash);
   route({ isReturn: true });
 });
 
 globalThis.navigation?.addEventListener("navigate", (event) => (move = event.navigationType));
 keepPlace(() => shown);
-addEventListener("popstate", () => {
+addEventListener("popstate", ({ state }) => {
+  if (!globalThis.navigation) move = state ? "traverse" : "push";
   if (move === "traverse" && isEarlierPersons()) return blankStep();
   // A link to the address that is already shown replaces it, and asks anew like any other link.
   if (location.hash !== shown.hash || move === "replace") route({ isReturn: move === "traverse" });

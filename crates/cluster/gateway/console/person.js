@@ -21,6 +21,8 @@ export const isSignedInByProxy = () => !sessionStorage.getItem("key") && lastPer
 /** A proxy may add the token, so this asks even if the tab has none. Returns false if the page is being replaced. */
 export async function showPerson() {
   const key = sessionStorage.getItem("key");
+  // She must be able to clear the tab once her key has expired, and in an outage.
+  byId("sign-out").hidden = !key;
   const me = await call("v1/me").catch(() => null);
   if (!me || key !== sessionStorage.getItem("key")) return true;
   if (isSignedInByProxy() && !isSamePerson(lastPerson(), me)) {
@@ -30,7 +32,6 @@ export async function showPerson() {
   sessionStorage.setItem("person", JSON.stringify(me));
   byId("person").hidden = me.by === "loopback";
   byId("person-name").textContent = me.name;
-  byId("sign-out").hidden = !key;
   if (maySearch(me)) hideForm();
   return true;
 }

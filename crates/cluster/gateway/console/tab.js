@@ -18,6 +18,9 @@ const endedEras = () => JSON.parse(localStorage.getItem("ended")) ?? [];
 const hasEnded = () => endedEras().includes(era);
 const [arrival] = performance.getEntriesByType("navigation");
 
+/** The state of each step in the history. In a browser that does not say how its address changed, only a new step has none. */
+export const VISITED = globalThis.navigation ? null : {};
+
 /** Whether this page was loaded by Back, Forward or a reload. */
 export const isRevisit = ["reload", "back_forward"].includes(arrival?.type);
 
@@ -67,8 +70,8 @@ export async function clearHistory() {
       // If that step is another page's, the work goes on there.
       if (first) await navigation.traverseTo(first.key).committed.catch(() => {});
     }
-    history.replaceState(null, "", location.pathname);
-    history.pushState(null, "");
+    history.replaceState(VISITED, "", location.pathname);
+    history.pushState(VISITED, "");
     sessionStorage.removeItem("clearing");
     document.documentElement.hidden = false;
   } else if (arrival?.type === "back_forward" && isEarlierPersons()) {
