@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidemark_client::{
-    Client,
+    Client, Error,
     api::{DoubtCause, DoubtPage, DoubtedFiling, Finding, SettleRequest},
 };
 use tidemark_seals::RuleId;
@@ -170,23 +170,27 @@ async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<V
     let mut all = match &args.rule {
         Some(rule) if rule.parse::<RuleId>().is_err() => Vec::new(),
         Some(rule) if args.sealed || args.whole => {
-            patiently(async || client.withheld_by_rule(rule, args.whole).await).await?
+            patiently(async || by_rule(client, rule, args.whole).await).await?
         }
         _ if needs_all => patiently(async || client.withheld().await).await?,
         _ => Vec::new(),
     };
     if let Some(rule) = &args.rule {
+        let mut is_known = false;
         if args.public {
             // What a release has left withheld yields only to a whole one.
             let yields = |cause| args.whole || cause != DoubtCause::EarlierRevision;
             all.retain(|filing| filing.doubts.iter().any(|it| it.is_of(rule) && yields(it.cause)));
-            report.left.extend(all.extract_if(.., |it| !args.stays_within(rule, it)).map(|it| name(&it)));
+            is_known = !all.is_empty();
+            // One of which nothing is held has no id to be settled by. `seals withheld` will list any revision that comes.
+            let left = all.extract_if(.., |it| !args.stays_within(rule, it));
+            report.left.extend(left.filter(|it| it.id.is_some() || !it.only_drafts).map(|it| name(&it)));
         }
         if all.is_empty() {
             ensure!(report.left.is_empty(), "{}", left_out(&report.left));
             let rules = patiently(async || client.seal_rule_list().await).await?;
             ensure!(
-                rules.find(rule).is_some(),
+                is_known || rules.find(rule).is_some(),
                 "no filing is withheld by rule {rule:?}, and no rule has that id; see `tidemark seals rules`"
             );
         }
@@ -203,6 +207,19 @@ async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<V
         named.push(filing.with_context(|| format!("{id:?} is not withheld; see `tidemark seals withheld`"))?);
     }
     Ok(named)
+}
+
+async fn by_rule(client: &Client, rule: &str, whole: bool) -> Result<Vec<DoubtedFiling>, Error> {
+    match client.withheld_by_rule(rule, whole).await {
+        Err(Error::Refused { error, .. }) if error.message.contains("unknown field `whole`") => {
+            note(
+                "Warning: a gateway of 0.6.0 lists neither the drafts of filings that are shown, nor revisions yet to come. \
+                 To release those too, run this again after the upgrade.",
+            );
+            client.withheld().await
+        }
+        listed => listed,
+    }
 }
 
 fn name(filing: &DoubtedFiling) -> String {

@@ -362,6 +362,18 @@ async fn a_whole_release_of_a_rule_ends_what_it_would_withhold_later() {
 }
 
 #[tokio::test]
+async fn a_whole_release_of_a_rule_passes_over_a_filing_that_an_admin_has_sealed() {
+    let (cluster, desk) = start().await;
+    let rule = make_rule(&cluster, "sealed", "--forever").await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    settle(&cluster, &[0], "--sealed").await.unwrap();
+    lift(&cluster, &rule).await;
+    desk.run(&cluster, &format!("seals settle --rule {rule} --public --whole")).await.unwrap();
+    cluster.load(&[in_docket(0, 2, "sealed")]).await;
+    assert_eq!(withheld(&cluster).await, [0]);
+}
+
+#[tokio::test]
 async fn a_steady_lag_stops_no_listing_decision_export_or_held_read() {
     let (mut cluster, desk) = start().await;
     make_rule(&cluster, "sealed", "--forever").await;
