@@ -10,4 +10,4 @@
 
 **Test.** `walls::reads::every_answer_that_shows_filings_is_in_the_log_before_it_is_sent`.
 
-**What remains.** Facets and warnings quote values of filings that are not logged.
+Facets and warnings were [mended later](quoted-values-missing-from-audit.md).

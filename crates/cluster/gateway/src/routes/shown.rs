@@ -78,13 +78,14 @@ impl Shown for Citable<(CheckResponse, Vec<Hit>)> {
     }
 }
 
-impl Shown for OpenedReceipt {
+/// With the filings of its search's `like` and `cites`, unless they are withheld.
+impl Shown for (OpenedReceipt, Vec<String>) {
     fn head(&self) -> String {
-        head("receipt", self.stages.map(|stage| stage.commit))
+        head("receipt", self.0.stages.map(|stage| stage.commit))
     }
 
     fn ids(&self) -> impl Iterator<Item = &str> {
-        ids_of(&self.hits)
+        self.1.iter().map(String::as_str).chain(ids_of(&self.0.hits))
     }
 }
 

@@ -17,6 +17,17 @@ use crate::{
 const FRESHNESS_WAIT: Duration = Duration::from_millis(1000);
 
 impl Pin<'_> {
+    /// Under `--audit-reads`, logs the filings that `what` tells of, apart from an answer's own. It waits, so it comes before the
+    /// last call of [`Self::stages`].
+    pub async fn record(&self, what: &str, ids: &[impl AsRef<str>]) -> Result<(), Failure> {
+        if let (Some(keeper), Some(caller), false) = (audit::read_keeper(), self.caller, ids.is_empty()) {
+            let head = format!("{what} at {}", self.at);
+            Box::pin(ReadEvents::new(caller.key(), &head, ids.iter().map(AsRef::as_ref)).keep(keeper))
+                .await?;
+        }
+        Ok(())
+    }
+
     /// The stages as of now, or a refusal if one of `bound` is past the limit. An answer is made from the
     /// last call of this, with no waiting in between.
     ///
@@ -39,10 +50,7 @@ impl Pin<'_> {
                 let evidence = confirmed.as_ref().unwrap_or(evidence);
                 let refusal = self.judge(evidence, |judge| judge.refusal(index, stages));
                 let missing = evidence.counted_gap(index).and_then(|gap| gap.id.as_deref());
-                if let (Some(keeper), Some(caller), Some(id)) = (audit::read_keeper(), self.caller, missing) {
-                    let head = format!("refusal at {}", self.at);
-                    Box::pin(ReadEvents::new(caller.key(), &head, [id].into_iter()).keep(keeper)).await?;
-                }
+                self.record("refusal", missing.as_slice()).await?;
                 Err(Failure::Final(refusal))
             }
             Verdict::Unknown(index) => Err(unavailable(format!(

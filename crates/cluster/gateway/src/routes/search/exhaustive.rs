@@ -21,6 +21,7 @@ use super::{
     since::voids_since,
 };
 use crate::{
+    audit,
     ranking::{Commonest, Exhaustive, Place, Ranked, Reading},
     staleness::Evidence,
     view::Failure,
@@ -82,7 +83,13 @@ impl Attempt<'_> {
         }
         let mut replies = pin.ask_all(&count).await?;
         places.extend(replies.iter_mut().flat_map(|reply| std::mem::take(&mut reply.page)));
+        let audited = audit::read_keeper().map(|_| count.selection.clone());
         let facets = self.facets(count, take_facets(&mut replies)).await?;
+        let cut = Vec::from_iter(facets.iter().filter(|(_, it)| it.has_more).map(|(field, _)| field.clone()));
+        let facets = BTreeMap::from_iter(facets.into_iter().map(|(field, it)| (field, it.into_counts())));
+        if let Some(selection) = audited {
+            Box::pin(self.record_facets(&selection, &facets)).await?;
+        }
         let total = wanted.total.then(|| replies.iter().map(|reply| reply.total).sum());
         let mut response = match wanted.sort {
             Some(_) => self.sorted_page(view, &applied, (places, listed_in), replies, evidence).await?,
@@ -92,10 +99,7 @@ impl Attempt<'_> {
         response.warnings.extend(applied.warning.filter(voids_since));
         response.warnings.extend(about_groups);
         if wanted.facets.is_some() {
-            let cut = facets.iter().filter(|(_, values)| values.has_more);
-            response.facets_cut = Some(cut.map(|(field, _)| field.clone()).collect());
-            response.facets =
-                Some(facets.into_iter().map(|(field, values)| (field, values.into_counts())).collect());
+            (response.facets, response.facets_cut) = (Some(facets), Some(cut));
         }
         Ok(response)
     }

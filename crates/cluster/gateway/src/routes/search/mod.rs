@@ -7,6 +7,7 @@ mod early_hits;
 mod exhaustive;
 mod legal;
 mod legal_lists;
+mod quoted;
 mod related;
 mod roles;
 mod signature;

@@ -23,9 +23,10 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     attempt::Attempt,
+    quoted::FEW,
     unproved::{has_parts, unproved_parts},
 };
-use crate::view::Failure;
+use crate::{audit, view::Failure};
 
 /// The answer is ready, and waits no longer than this for its warnings.
 const MOST_TIME: Duration = Duration::from_secs(2);
@@ -226,6 +227,9 @@ impl Attempt<'_> {
             };
             alike = differing_in_case(&examples, &values);
         }
+        if audit::read_keeper().is_some() {
+            self.record_examples(view, field, if alike.is_empty() { &examples } else { &alike }).await?;
+        }
         if !alike.is_empty() {
             let message =
                 format!("{unmatched} Letter case matters: filings have {}.", listed(&alike, EXAMPLES));
@@ -238,6 +242,23 @@ impl Attempt<'_> {
         }
 
         Ok(unknown_field(field, &Vec::from_iter(sample.into_keys())))
+    }
+
+    async fn record_examples(&self, view: View, field: &str, examples: &[String]) -> Result<(), Failure> {
+        let mut rare = Vec::new();
+        for value in examples.iter().take(EXAMPLES).cloned().map(Scalar::Text) {
+            let filter = Filter(vec![(field.into(), Condition::AnyOf(vec![value.clone()]))]);
+            let is_common = match self.can_sample() {
+                true => self.sample(view, filter, FEW + 1).await?.len() > FEW.into(),
+                false => self
+                    .first_reply(&count(view, Arc::new(filter)), |it| it.total > FEW.into())
+                    .await?
+                    .is_some(),
+            };
+            rare.extend((!is_common).then_some(value));
+        }
+        let ids = self.ids_with(count(view, Arc::default()).selection, field, rare).await?;
+        self.pin.record("warning", &ids).await
     }
 
     /// Some values that the field has in filings that pass `filter`, the commonest first. None only if it has none.

@@ -16,7 +16,7 @@ use tokio::time::timeout_at;
 use super::{
     contents::{Contents, read},
     findings::add_findings,
-    search::{sources, stated, without_sources},
+    search::{source_ids, sources, stated, without_sources},
 };
 use crate::{
     caller::Caller,
@@ -170,14 +170,14 @@ impl Gateway {
         caller: &Caller,
         request: ReceiptRequest,
     ) -> Result<OpenedReceipt, ApiError> {
-        self.reading(caller, Reading::Filings, |reader| self.sort_out_receipt(reader, request)).await
+        Ok(self.reading(caller, Reading::Filings, |reader| self.sort_out_receipt(reader, request)).await?.0)
     }
 
     async fn sort_out_receipt(
         &self,
         reader: Reader<'_>,
         request: ReceiptRequest,
-    ) -> Result<OpenedReceipt, ApiError> {
+    ) -> Result<(OpenedReceipt, Vec<String>), ApiError> {
         let services @ Services { views, ring, .. } = self.services()?;
         let wanted = Wanted::within(READ_TIMEOUT);
         let turn = timeout_at(wanted.deadline, ring.openings.acquire()).await;
@@ -245,8 +245,10 @@ impl Gateway {
             places.into_iter().zip(moved).for_each(|(place, has_moved)| verdicts[place] = Some(!has_moved));
         }
         // Filings that cite a hidden one, or are like it, tell what it is.
+        let mut shown_sources = source_ids(&request);
         if verdicts[hits.len()..].iter().any(|&it| it != Some(true)) {
             request = without_sources(&request);
+            shown_sources.clear();
             verdicts.fill(Some(false));
         }
 
@@ -271,6 +273,6 @@ impl Gateway {
         if let Some(findings) = findings {
             add_findings(&mut opened, findings, is_from_beyond);
         }
-        Ok(opened)
+        Ok((opened, shown_sources))
     }
 }

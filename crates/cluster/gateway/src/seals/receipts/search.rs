@@ -35,9 +35,12 @@ const RELATIONS: [&str; 2] = ["like", "cites"];
 
 /// The filings that a search began from, in the order in which a receipt keeps them.
 pub fn sources(request: &RawValue) -> Vec<DocKey> {
+    source_ids(request).iter().map(|id| DocKey::of(id)).collect()
+}
+
+pub fn source_ids(request: &RawValue) -> Vec<String> {
     let parts = serde_json::from_str::<BTreeMap<String, &RawValue>>(request.get()).unwrap_or_default();
-    let ids = RELATIONS.iter().filter_map(|&key| serde_json::from_str::<String>(parts.get(key)?.get()).ok());
-    ids.map(|id| DocKey::of(&id)).collect()
+    RELATIONS.iter().filter_map(|&key| serde_json::from_str(parts.get(key)?.get()).ok()).collect()
 }
 
 pub fn without_sources(request: &RawValue) -> Box<RawValue> {

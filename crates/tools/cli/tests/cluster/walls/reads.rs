@@ -58,8 +58,11 @@ async fn every_answer_that_shows_filings_is_in_the_log_before_it_is_sent() {
             .unwrap();
         assert_last("check", r#""stahl""#);
         for key in ["like", "cites"] {
-            ann.post("/v1/search", json!({key: "stahl", "timeout_ms": 30_000})).await.unwrap();
+            let request = json!({key: "stahl", "receipt": true, "timeout_ms": 30_000});
+            let answer = ann.post("/v1/search", request).await.unwrap();
             assert!(last().contains(r#": "stahl""#), "{}", last());
+            open(&ann, &answer).await;
+            assert!(last().starts_with("receipt") && last().contains(r#": "stahl""#), "{}", last());
         }
         let names_it = async || {
             let refusal = ann.try_search(json!({"max_staleness_ms": 1000})).await.err()?;
@@ -72,6 +75,39 @@ async fn every_answer_that_shows_filings_is_in_the_log_before_it_is_sent() {
         // These events are no seals, and stop no import of the log.
         let log = cluster.node("gateway-2").log_file.display().to_string();
         desk.run(&cluster, &format!("seals import --logs-are-whole --audit-log {log}")).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_log_has_the_few_filings_behind_a_value_that_a_facet_or_a_warning_quotes() {
+    let (mut cluster, desk) = (start().await, Desk::new());
+    let secret = add_key(&cluster, &desk, &format!("--name ann --role search --filter {NOT_M7}")).await;
+    restart_with(&mut cluster, [keys_of(&desk), "--audit-reads".into()]).await;
+    let ann = holder(&cluster, &secret);
+    let filing = |rank| {
+        let fields = match rank {
+            0 => json!({"docket": ["Odd", "Rare"]}),
+            1 => json!({"docket": 7}),
+            2 => json!({"docket": "Rare", "matter": "M-7"}),
+            _ => json!({"docket": "common"}),
+        };
+        Filing { fields, ..Filing::ranked(rank) }
+    };
+    let session = cluster.load(&Vec::from_iter((0..60).map(filing))).await;
+    let logged = |what: &str| {
+        let log = audit_log(&cluster);
+        let subject = log.lines().rev().find_map(|line| line.split_once(&format!("subject={what} at ")));
+        subject.map(|(_, it)| it.split_once(": ").unwrap().1.to_owned()).unwrap_or_default()
+    };
+    ann.search(json!({"facets": ["docket"], "session": session})).await;
+    assert_eq!(logged("facets"), r#""filing-0" "filing-1""#);
+    for (docket, quoted, ids) in [("COMMON", r#""common""#, ""), ("rare", r#""Rare""#, r#""filing-0""#)] {
+        let quotes_it = async || {
+            let answer = ann.search(json!({"filter": {"docket": docket}, "session": session})).await;
+            answer["warnings"][0]["message"].as_str()?.contains(quoted).then_some(())
+        };
+        eventually("a warning quotes the value", quotes_it).await;
+        assert_eq!(logged("warning"), ids);
     }
 }
 
