@@ -40,6 +40,7 @@ FORMS = {
 }
 FULL = re.compile(rf"\sv\.\s+{NAME}(?P<citation>{US}\s+(?P<first>\d+))(?=,\s+\d|\s+\(\d{{4}}\))")
 STATES = ["Alabama", "Georgia", "Illinois", "Kansas", "Ohio", "Oregon", "Texas", "Vermont"]
+FORMS_OF_PARTIES = "company companies corporation incorporated petitioners appellants plaintiffs"
 OTHER_WORDS = ["always", "never", "clearly", "federal", "public", "court", "law", "may", "must", "not"]
 
 
@@ -264,8 +265,15 @@ class Trial:
             words = [set(re.findall(r"\w{3,}", " ".join(it).lower())) for it in (own, other)]
             if not words[0] & words[1] and (volume, page + 1) not in self.reports.at:
                 cite = f"{volume} U.S. {page}"
-                state = self.rng.choice([it for it in STATES if it[:2] not in " ".join(own)])
-                word = max(re.findall(r"[A-Z][a-z]{3,}", other[0]), key=len, default="Varghese")
+                # What the case's caption has is no invention, and a word such as `Company` tells no party.
+                caption = self.reports.at[volume, page][0].markup[:1500]
+                known = " ".join([*own, caption, FORMS_OF_PARTIES]).lower()
+                state = self.rng.choice(
+                    [it for it in STATES if it[:2] not in " ".join(own) and it.lower() not in known]
+                    or ["Guam"]
+                )
+                new = [it for it in re.findall(r"[A-Z][a-z]{3,}", other[0]) if it.lower() not in known]
+                word = max(new, key=len, default="Varghese")
                 ways = [
                     f"{own[0]} {word} v. {own[1]}, {cite} (1990).",
                     f"{own[0]} v. {word} {own[1]}, {cite} (1990).",

@@ -55,9 +55,9 @@ def test_both_clients_check_a_draft_and_reopen_its_receipt(url):
         assert HARLOW[first.quotation.source.start : first.quotation.source.end] == "applies to every officer"
         assert "every officer" in second.quotation.source.text
         assert [DRAFT[it.start : it.end] for it in checked.unchecked] == ["nothing more than that."]
+        assert client.session == checked.at
         [nameless] = client.check_brief("See 512 U.S. 100.").unchecked
         assert (nameless.kind, nameless.reason) == ("citation", "name")
-        assert client.session == checked.at
         assert asyncio.run(check_async()).citations == checked.citations
         assert client.check_brief(DRAFT, at=checked.at).citations == checked.citations
 

@@ -406,6 +406,8 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("In re Gault", "In Re Gault"),
         ("Terry v. State", "Terry v. Ohio"),
         ("Miranda", "Miranda v. Arizona"),
+        ("Warden v. Hayden", "Warden, Md. Penitentiary v. Hayden"),
+        ("Olsen v. Nebraska", "Olsen v. Nebraska ex rel. Western Bond Assn., Inc."),
     ] {
         assert!(fits(name, title), "{name}");
     }
@@ -430,6 +432,13 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("Stewart v. Miller", "St. Lucie Jail v. Miller"),
         ("O'Donnell v. Miller", "O'Dell v. Miller"),
         ("Smith v. Jones", ""),
+        ("Venn County v. Ohio", "Venn v. Ohio"),
+        ("City of Erie v. Ohio", "Erie County v. Ohio"),
+        ("Railroad Cos. v. New York", "Erie R. Co. v. New York"),
+        ("North Dakota v. Ohio", "Societe Nat. Ind. Aero. v. Ohio"),
+        ("Roe v. United States", "Roe v. US Dist. Court"),
+        ("In re Arizona", "Miranda v. Arizona"),
+        ("Raymond B. Yates, MD, PC Plan v. West Virginia", "State of Maryland v. State of West Virginia"),
     ] {
         assert!(!fits(name, title), "{name}");
     }

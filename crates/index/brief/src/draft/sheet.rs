@@ -195,10 +195,10 @@ impl Editor<'_> {
                     self.notes[last].words.end = self.point(start);
                 }
                 let is_one_paragraph = label.starts_with('^');
-                let length = after.split("\n\n").next().filter(|_| is_one_paragraph).unwrap_or(after);
-                let length =
-                    if is_one_paragraph { length.split("\n[^").next().unwrap_or(length) } else { length }
-                        .len();
+                let ends =
+                    |&at: &usize| ["\n\n", "\n\r\n", "\n[^"].iter().any(|it| after[at..].starts_with(it));
+                let own_end = is_one_paragraph.then(|| after.match_indices('\n').map(|it| it.0).find(ends));
+                let length = own_end.flatten().unwrap_or(after.len());
                 open = (!is_one_paragraph).then_some(self.notes.len());
                 self.notes.push(Note {
                     words: self.point(end)..self.point(end + length),

@@ -23,6 +23,8 @@ pub struct Joint {
     /// The letters in a bracket that ends the word before, and the whole words in its brackets.
     pub ending: Vec<u8>,
     pub given: Vec<Vec<u8>>,
+    /// Those begin with a capital in mid-sentence, as `[ERISA]` does.
+    pub gives_a_name: bool,
     /// A citation may have been left out here.
     pub may_omit_citation: bool,
 }
@@ -103,6 +105,8 @@ impl Runs {
                     .into_iter()
                     .filter(|it| !(is_remark || is_reference && it.iter().any(u8::is_ascii_digit))),
             );
+            let is_in_sentence = before.trim_end().ends_with(|it: char| it.is_lowercase() || it == ',');
+            joint.gives_a_name |= is_in_sentence && inside.starts_with(char::is_uppercase);
             joint.words += words.max(1);
             joint.replaced_words += words + FURTHER_REPLACED_WORDS;
         }

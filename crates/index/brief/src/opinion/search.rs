@@ -9,7 +9,10 @@ use super::{
     TooHard,
     letters::Letters,
     pattern::{Joint, Runs},
-    sense::{NEGATING_PREFIXES, is_negation, is_place_of_a_name, is_same_word, is_weighty, may_stand_for},
+    sense::{
+        NEGATING_PREFIXES, is_negation, is_place_of_a_name, is_same_word, is_weighty, may_stand_for,
+        names_a_thing,
+    },
 };
 
 /// The most words that an ellipsis leaves out, by the words of the shorter run beside it. A word or two can be found
@@ -20,7 +23,7 @@ const ENDING_LETTERS: usize = 8;
 /// Leaving out a `not` within so few words of the quoted ones turns their sense round.
 const FEW_WORDS: usize = 3;
 /// Of its sentence, after a negation.
-const NEGATED_WORDS: usize = 15;
+const NEGATED_WORDS: usize = 10;
 /// No more of one sentence are looked at.
 const SENTENCE_WORDS: usize = 60;
 /// A `[not]` takes the place of a negation in its sentence, no further back than this many letters.
@@ -306,7 +309,8 @@ impl Search<'_> {
             let [before, after] = [self.clause_before(hidden.start, 1), self.clause_after(hidden.end, 1)]
                 .map(|it| self.letters.words(it).next());
             let first = self.letters.words(self.clause_before(hidden.start, 2)).next();
-            let is_a_name = before.is_some_and(|it| is_place_of_a_name(it, after))
+            let is_a_name = joint.gives_a_name
+                || before.is_some_and(|it| is_place_of_a_name(it, after))
                 || (after.is_some()
                     && first.is_some_and(|it| {
                         [&b"a"[..], b"an", b"the"].contains(&it) && is_place_of_a_name(it, after)
@@ -337,7 +341,9 @@ impl Search<'_> {
             && (!is_short
                 || is_citation(self.between(hidden.start, hidden.end))
                 || words.iter().all(|word| !is_weighty(word) || given.contains(word)))
-            && (!is_short || given.is_empty() || may_stand_for(&given, &self.written_words(hidden), false))
+            && (!is_short
+                || given.is_empty()
+                || may_stand_for(&given, &self.written_words(hidden), joint.gives_a_name))
     }
 
     /// The same for a joint at a quotation's end, where nothing shows how many of the `near` words it stands for.
@@ -346,7 +352,13 @@ impl Search<'_> {
             return true;
         }
         let given = Vec::from_iter(joint.given.iter().map(Vec::as_slice));
-        let stands_for = |count: usize| may_stand_for(&given, &self.written_words(near(count)), false);
+        let stands_for = |count: usize| {
+            may_stand_for(
+                &given,
+                &self.written_words(near(count)),
+                joint.gives_a_name || names_a_thing(&given),
+            )
+        };
         self.negations(near(Self::reach_at_an_end(joint))) <= joint.negations
             && (given.is_empty() || (1..=given.len() + FEW_WORDS).any(stands_for))
     }

@@ -90,6 +90,15 @@ pub fn is_place_of_a_name(before: &[u8], after: Option<&[u8]>) -> bool {
         && after.is_none_or(|it| is_one_of!(it, LINKS))
 }
 
+/// As `the officer` and `she` do.
+pub fn names_a_thing(words: &[&[u8]]) -> bool {
+    match words {
+        [only] => is_one_of!(*only, PRONOUNS),
+        [first, ..] => is_one_of!(*first, DETERMINERS),
+        [] => false,
+    }
+}
+
 /// Whether the `given` words in brackets surely say what the `hidden` ones do. Those have whether they begin with a capital.
 pub fn may_stand_for(given: &[&[u8]], hidden: &[(&[u8], bool)], is_a_name: bool) -> bool {
     let is_given = |word: &[u8]| given.iter().any(|own| is_same_word(own, word));
@@ -98,7 +107,7 @@ pub fn may_stand_for(given: &[&[u8]], hidden: &[(&[u8], bool)], is_a_name: bool)
             && hidden.iter().all(|it| !is_weighty(it.0) || is_given(it.0));
     let is_a_thing = |first: Option<&[u8]>| first.is_some_and(|it| is_one_of!(it, DETERMINERS));
     let is_a_name = is_a_name
-        || ((is_a_thing(given.first().copied()) || matches!(given, [only] if is_one_of!(*only, PRONOUNS)))
+        || (names_a_thing(given)
             && hidden.first().is_some_and(|it| is_a_thing(Some(it.0)) || it.0.ends_with(b"'s")));
     let adds_adverb =
         given.iter().any(|word| word.ends_with(b"ly") && !hidden.iter().any(|it| is_same_word(it.0, word)));

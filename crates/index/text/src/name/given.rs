@@ -12,8 +12,11 @@ const SOVEREIGNS: &[&str] = &["commonwealth", "people", "state", "territory"];
 /// Texts add and drop these, but the `City of Erie` is not `Erie County`.
 const PLACES: &[&[&str]] = &[&["city"], &["county", "cty", "cnty"], &["town"], &["village"], &["state"]];
 
-/// In a shorter word, another letter makes another name: `Johnson` and `Johnston`.
-const LEAST_LETTERS_FOR_A_SLIP: usize = 8;
+/// A party may be called by its office alone.
+const OFFICES: &[&str] = &["superintendent", "trustee", "warden"];
+
+/// In a shorter word, another letter surely makes another name: `Roe` and `Doe`.
+const LEAST_LETTERS_FOR_A_SLIP: usize = 5;
 /// Two letters are part of too many names.
 const LEAST_LETTERS_OF_A_SHORT_NAME: usize = 3;
 
@@ -45,6 +48,8 @@ struct Side {
     letters: String,
     /// Which of [`PLACES`] it has.
     places: Vec<usize>,
+    /// All of them, with links and endings.
+    written: Vec<String>,
 }
 
 /// As `mfrs` is of `manufacturers`.
@@ -74,6 +79,7 @@ impl Side {
                 .collect(),
             letters: party.words.iter().flat_map(|word| word.spellings[0].split(' ')).collect(),
             party,
+            written: words.iter().map(|word| word.text.clone()).collect(),
             places: (0..PLACES.len())
                 .filter(|&it| words.iter().any(|own| PLACES[it].contains(&&*own.text)))
                 .collect(),
@@ -87,6 +93,7 @@ impl Side {
             _ if written.len() == 1 => takes_initials,
             // `St.` has a known meaning, which is not `Stewart`.
             Kind::Telling => own.kind == Kind::Telling && self.shortened_names.contains(written),
+            Kind::Government => own.kind == Kind::Telling && self.abbreviated.contains(written),
             _ => self.abbreviated.contains(written),
         };
         may_be_short && own.kind != Kind::Government && is_shortened(written, &other.spellings[0])
@@ -99,7 +106,7 @@ impl Side {
             own.spellings.iter().any(|spelling| word.spellings.contains(spelling))
                 || (one == two && own.kind != Kind::Telling)
                 || self.shortens(own, word, self.party.words.len() > 1)
-                || other.shortens(word, own, own.kind == Kind::Common)
+                || other.shortens(word, own, own.kind == Kind::Common && !other.party.has(Kind::Telling))
         })
     }
 
@@ -118,8 +125,23 @@ impl Side {
             self.party.words.iter().flat_map(|own| other.party.words.iter().map(move |it| [own, it]));
         pairs.any(|pair| {
             let [one, two] = pair.map(|it| &it.spellings[0]);
-            one.len().min(two.len()) >= LEAST_LETTERS_FOR_A_SLIP && strsim::levenshtein(one, two) == 1
+            one.len().min(two.len()) >= LEAST_LETTERS_FOR_A_SLIP && strsim::damerau_levenshtein(one, two) == 1
         })
+    }
+
+    /// Whether it makes a place of a name, as `Venn County` does of `Venn`. `City of Erie` and `State of Ohio` do not.
+    fn adds_a_place(&self, title: &Self) -> bool {
+        let is_in_title = |word: &str| {
+            title.written.iter().any(|it| it == word)
+                || title.places.iter().any(|&it| PLACES[it].contains(&word))
+        };
+        let adds = |(at, word): (usize, &String)| {
+            let is_sovereign = SOVEREIGNS.contains(&&**word);
+            let is_lead = self.written.get(at + 1).is_some_and(|next| next == "of")
+                && (!is_sovereign || self.party.has(Kind::Government));
+            (is_sovereign || PLACES.iter().any(|it| it.contains(&&**word))) && !is_lead && !is_in_title(word)
+        };
+        !SOVEREIGNS.contains(&&*self.letters) && self.written.iter().enumerate().any(adds)
     }
 
     /// A brief's `State` may be a title's `Ohio`. A title's `State` does not show which one it is.
@@ -142,21 +164,39 @@ impl Side {
             || self.is_initials_of(title)
             || title.is_initials_of(self)
             || added.is_empty()
+            || (OFFICES.contains(&&*self.letters) && title.written.contains(&self.letters))
             || adds_initials;
         let is_other_place = !self.places.is_empty()
             && !title.places.is_empty()
             && !self.places.iter().any(|it| title.places.contains(it));
         let is_made_a_company =
             self.party.is_company && !title.party.is_company && title.party.words.len() == 1;
+        let adds_a_title = self.written.iter().any(|it| {
+            (OFFICES.contains(&&**it) || it == "limited")
+                && !title.written.contains(it)
+                && !title.party.is_company
+        });
         match is_the_same {
-            // `New York` is not the `New York Times`.
+            // `New York` is not the `New York Times`, though it is `New York ex rel. Cohn`.
             true if self.is_lone(Kind::Government)
-                && !title.is_lone(Kind::Government)
-                && title.party.is_company =>
+                && title.party.words.len() > 1
+                && !title.written.iter().any(|it| it == "rel") =>
             {
-                Fit::No
+                if title.party.is_company {
+                    Fit::No
+                } else {
+                    Fit::Doubtful
+                }
             }
-            true if is_other_place || is_made_a_company => Fit::Doubtful,
+            // `Bank` does not tell which.
+            true if self.is_lone(Kind::Common)
+                && (title.party.has(Kind::Telling) || title.party.words.len() > 2) =>
+            {
+                Fit::Doubtful
+            }
+            true if is_other_place || is_made_a_company || adds_a_title || self.adds_a_place(title) => {
+                Fit::Doubtful
+            }
             true => Fit::Yes,
             // Titles shorten a party to a word such as `Commission`.
             false if title.is_lone(Kind::Common) => Fit::Doubtful,

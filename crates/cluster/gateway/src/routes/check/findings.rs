@@ -42,7 +42,7 @@ enum Naming {
 
 impl Meant {
     pub fn needs_caption(&self) -> bool {
-        self.naming == Naming::Doubtful
+        matches!(self.naming, Naming::Doubtful | Naming::Wrong)
     }
 }
 
@@ -177,7 +177,7 @@ impl Report {
                 let Tested { filing, verdicts } = tested.get(&candidate.key)?;
                 Some((candidate, filing, verdicts.get(&place).unwrap_or(&unread)))
             }));
-            let is_captioned = own.naming == Naming::Doubtful && witnesses.iter().any(|it| it.2.has_names);
+            let is_captioned = own.needs_caption() && witnesses.iter().any(|it| it.2.has_names);
             witnesses.retain(|it| !is_captioned || it.2.has_names);
             let is_apart = |before: &Meant| {
                 let is_shared = |it: &Candidate| before.candidates.iter().any(|other| other.key == it.key);
