@@ -6,7 +6,7 @@
 //!
 //! In a burst of writes, replicas fall behind the log, each at its machine's pace. Keeping only the fastest would
 //! cost most of the capacity. So the others may trail it by part of its own lag, and by a few seconds while the
-//! partition is crowded, when the choice is between a staler answer and none.
+//! partition is busy or crowded, when the choice is between a staler answer and none.
 //!
 //! A search that needs later commits does not wait for the watermark. It goes to the replicas that have them.
 
@@ -22,6 +22,9 @@ const MARK_EVERY: Duration = Duration::from_millis(150);
 const MARKS_KEPT: usize = 20;
 /// Taking a laggard back ends the crowding, so that is remembered for about the length of a burst.
 const CROWDED_FOR: Duration = Duration::from_secs(15);
+/// A busy partition's may trail by under 2 s. It may not be able to spare one, and to take one back takes as long as that one trails,
+/// since the watermark does not go back. By then the others would have had to refuse searches.
+const BUSY_MARKS: usize = 11;
 
 /// In the ordinary way, the log is less than this far ahead of the older mark: 700 ms under load.
 const USUAL_LAG_COMMITS: u64 = 35;
@@ -55,6 +58,7 @@ struct Pacing {
     /// The furthest that any replica had come at each of the last marks, newest first.
     marks: VecDeque<Commits>,
     crowded_until: Instant,
+    busy_until: Instant,
 }
 
 impl Pacing {
@@ -65,7 +69,8 @@ impl Pacing {
 
     /// What a replica needs to stay in the rotation: an earlier mark, less half of any unusual lag of the best.
     fn standard(&self, saved: Commits, now: Instant) -> Commits {
-        let oldest = self.marks[if now < self.crowded_until { MARKS_KEPT - 1 } else { 1 }];
+        let uncrowded = if now < self.busy_until { BUSY_MARKS } else { 1 };
+        let oldest = self.marks[if now < self.crowded_until { MARKS_KEPT - 1 } else { uncrowded }];
         Commits::from_fn(|index| {
             let best = self.marks[1][index].0;
             let backlog = saved[index].0.saturating_sub(best + USUAL_LAG_COMMITS);
@@ -93,7 +98,8 @@ pub fn commits_behind(applied: &Commits, wanted: &Commits) -> u64 {
 
 impl Rotation {
     pub fn new(partitions: u16, now: Instant) -> Self {
-        let pacing = Pacing { marks: [Commits::default(); MARKS_KEPT].into(), crowded_until: now };
+        let pacing =
+            Pacing { marks: [Commits::default(); MARKS_KEPT].into(), crowded_until: now, busy_until: now };
         Self {
             watermark: Commits::default(),
             partitions: vec![pacing; partitions.into()],
@@ -116,6 +122,11 @@ impl Rotation {
     /// Notes that searches queue on all the replicas that the partition has in the rotation.
     pub fn note_crowded(&mut self, partition: usize, now: Instant) {
         self.partitions[partition].crowded_until = now + CROWDED_FOR;
+    }
+
+    /// Notes that none of those is free just now.
+    pub fn note_busy(&mut self, partition: usize, now: Instant) {
+        self.partitions[partition].busy_until = now + CROWDED_FOR;
     }
 
     /// `saved` is how far the log has come. `applied` has each partition's replicas, with `None` for one that is not answering.

@@ -16,6 +16,8 @@ use crate::error::unavailable;
 
 /// Several times what a gather takes, and well short of where searches are shed.
 const CROWDED_WAIT: Duration = Duration::from_millis(15);
+/// A search that waits this long on every replica has found none of them free.
+const BUSY_WAIT: Duration = Duration::from_millis(2);
 /// A replica has only dipped into its reserve while it lacks no more than one part in this many of that.
 const DIP_ONE_IN: u64 = 4;
 
@@ -62,6 +64,9 @@ impl Survey {
         for (number, partition) in standings.iter().enumerate() {
             if is_crowded(partition) {
                 rotation.note_crowded(number, now);
+            }
+            if shortest_wait(partition) > BUSY_WAIT {
+                rotation.note_busy(number, now);
             }
         }
         let decision = rotation.decide(&applied, saved, now);

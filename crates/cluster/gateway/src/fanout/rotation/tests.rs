@@ -61,19 +61,29 @@ fn while_all_replicas_trail_the_log_only_one_that_is_much_further_behind_leaves(
 
 #[test]
 fn a_crowded_partition_keeps_a_laggard_for_a_few_seconds_and_no_longer() {
+    assert_eq!(kept_after(Rotation::note_crowded), Vec::from_iter(5..30 + MARKS_KEPT as u64));
+}
+
+#[test]
+fn a_busy_partition_keeps_a_laggard_before_it_is_crowded() {
+    assert_eq!(kept_after(Rotation::note_busy), Vec::from_iter(5..=30 + BUSY_MARKS as u64));
+}
+
+/// The marks at which a replica that stops at 30 is in the rotation.
+fn kept_after(note: fn(&mut Rotation, usize, Instant)) -> Vec<u64> {
     let mut now = Instant::now();
     let mut rotation = Rotation::new(1, now);
     let mut kept = Vec::new();
     for newest in 5..60 {
         now += MARK_EVERY;
         if newest == 30 {
-            rotation.note_crowded(0, now);
+            note(&mut rotation, 0, now);
         }
         let applied = [newest, newest.min(30)].map(|commit| Some(Commits::from_fn(|_| Commit(commit))));
         let decision = rotation.decide(&[applied.into()], Commits::default(), now);
         kept.extend(decision.in_rotation[0][1].then_some(newest));
     }
-    assert_eq!(kept, Vec::from_iter(5..30 + MARKS_KEPT as u64));
+    kept
 }
 
 #[test]
