@@ -80,6 +80,10 @@ impl Download {
         Ok(download)
     }
 
+    pub fn is_cached(&self) -> bool {
+        self.draft.is_none()
+    }
+
     /// Where the files are so far.
     pub fn folder(&self) -> &Path {
         self.draft.as_ref().map_or(&self.destination, TempDir::path)
@@ -116,6 +120,17 @@ impl Download {
 
     fn save(&self, file: &str, mut content: impl Read) -> Result<(), Problem> {
         save(&mut content, &self.folder().join(file)).map_err(Problem::io(self.destination.join(file)))
+    }
+}
+
+/// Takes a damaged folder out of the cache. The first such is kept, since another cluster may have recorded just these files.
+pub fn set_aside(folder: &Path) -> Result<(), Problem> {
+    let aside = folder.with_added_extension("damaged");
+    eprintln!("The model in {} is damaged, so it is downloaded again.", folder.display());
+    match if aside.exists() { fs::remove_dir_all(folder) } else { fs::rename(folder, aside) } {
+        // Another process may have been quicker.
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(Problem::io(folder)(error)),
+        _ => Ok(()),
     }
 }
 

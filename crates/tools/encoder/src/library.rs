@@ -91,16 +91,32 @@ impl Library {
                 return LoadedModel::new(model.clone(), Settings::read(&files)?, &files);
             }
         }
-        let folder = match &model.revision {
-            Some(commit) => Download::begin(&model.name, commit, self.cache.as_deref())?.finish()?,
-            None => model.name.clone().into(),
+        let files = match &model.revision {
+            Some(commit) => self.download(model, commit)?,
+            None => recorded_files(model, model.name.clone().into())?,
         };
-        let files = Files::read(&folder)?;
-        match files.fingerprint() {
-            found if found == model.fingerprint => {
-                LoadedModel::new(model.clone(), Settings::read(&files)?, &files)
+        LoadedModel::new(model.clone(), Settings::read(&files)?, &files)
+    }
+
+    /// Takes the cache's copy, unless that is damaged.
+    fn download(&self, model: &Model, commit: &str) -> Result<Files, Problem> {
+        let begin = || Download::begin(&model.name, commit, self.cache.as_deref());
+        let mut download = begin()?;
+        if download.is_cached() {
+            if let Ok(files) = recorded_files(model, download.folder().into()) {
+                return Ok(files);
             }
-            found => Err(Problem::Different { folder, found, recorded: model.fingerprint.clone() }),
+            hub::set_aside(download.folder())?;
+            download = begin()?;
         }
+        recorded_files(model, download.finish()?)
+    }
+}
+
+fn recorded_files(model: &Model, folder: PathBuf) -> Result<Files, Problem> {
+    let files = Files::read(&folder)?;
+    match files.fingerprint() {
+        found if found == model.fingerprint => Ok(files),
+        found => Err(Problem::Different { folder, found, recorded: model.fingerprint.clone() }),
     }
 }

@@ -30,7 +30,7 @@ fn file(model: &str, name: &str) -> Option<Vec<u8>> {
 }
 
 #[test]
-fn a_model_of_the_wrong_kind_is_refused_before_any_weights_are_downloaded() {
+fn weights_are_downloaded_only_for_a_model_of_the_right_kind_that_the_cache_lacks_or_has_damaged() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     // SAFETY: this is the program's only test, and it has started no thread yet.
     unsafe {
@@ -77,6 +77,14 @@ fn a_model_of_the_wrong_kind_is_refused_before_any_weights_are_downloaded() {
     for downloads in [2, 0] {
         library.open(&choose("sentence", "colbert").unwrap().models()).unwrap();
         assert_eq!(weights_asked(), downloads);
+    }
+    let models = choose("sentence", "sentence").unwrap().models();
+    for damaged in ["model.safetensors", "config.json"] {
+        fs::write(cache.path().join("test/sentence").join(COMMIT).join(damaged), "damaged").unwrap();
+        for downloads in [1, 0] {
+            library.open(&models).unwrap();
+            assert_eq!(weights_asked(), downloads);
+        }
     }
     assert!(choose("half", "half").err().unwrap().to_string().contains("F16"));
     assert_eq!(fs::read_dir(cache.path().join("test/half")).unwrap().count(), 0);
