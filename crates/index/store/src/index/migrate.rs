@@ -43,6 +43,8 @@ use crate::{
 
 /// What building one part takes at worst.
 const THREAD_BYTES: u64 = 40 * PART_BYTES as u64;
+/// A small file may grow by more than its share, and takes whole blocks.
+const FILE_SLACK_BYTES: u64 = 8192;
 
 impl Store {
     /// Brings the keyword files up to date, as [`Self::open`] does, within about `memory_bytes`. It calls `report` as it
@@ -99,12 +101,13 @@ impl Store {
                 (files::manifest_path(Index::Keyword), Manifest { words, ..manifest.clone() });
             state_file::save(&**disk, &path, files::VERSION, &manifest).map_err(StoreError::io(&path))
         };
+        let room = rooms(&files);
         // After a crash the store may be opened at the earlier level, as when its disk has moved to another shard.
         if let Some(first) = files.first().filter(|_| manifest.words != 0) {
-            migrator.room_for(&first.path, &first.sections)?;
+            migrator.room_for(&first.path, &first.sections, room[0])?;
             save(0)?;
         }
-        files.into_iter().try_for_each(|file| migrator.rebuild(file))?;
+        files.into_iter().zip(room).try_for_each(|(file, room)| migrator.rebuild(file, room))?;
         save(config.level.formats().words)
     }
 }
@@ -124,6 +127,20 @@ struct File {
     sections: Sections,
     rows: u32,
     is_old: bool,
+}
+
+/// How much a file may grow. Today's rules mark more words than earlier ones did.
+fn growth(sections: &Sections) -> u64 {
+    sections.size() / 8
+}
+
+/// For each file, the free bytes that are enough to rebuild it and then all those after it.
+fn rooms(files: &[File]) -> Vec<u64> {
+    let from_last = files.iter().rev().scan(0, |room, File { sections, .. }| {
+        *room = FILE_SLACK_BYTES + growth(sections) + sections.size().max(*room);
+        Some(*room)
+    });
+    Vec::from_iter(from_last).into_iter().rev().collect()
 }
 
 impl Migrator<'_> {
@@ -146,23 +163,22 @@ impl Migrator<'_> {
         })?
     }
 
-    /// The size that a file may have once it is rebuilt, and the free bytes, if those are enough.
-    fn room_for(&self, path: &str, sections: &Sections) -> Result<(u64, u64), StoreError> {
-        // Today's rules mark more words than earlier ones did.
-        let new_bytes = sections.size() + sections.size() / 8;
+    /// The size that a file may have once it is rebuilt, and the free bytes, if those are enough. If not, it asks for `room`.
+    fn room_for(&self, path: &str, sections: &Sections, room: u64) -> Result<(u64, u64), StoreError> {
+        let new_bytes = sections.size() + growth(sections);
         let free_bytes = self.disk.space().map_err(StoreError::io(path))?.free_bytes;
         if free_bytes < new_bytes {
-            self.note(|progress| progress.lacking_bytes = new_bytes - free_bytes);
+            self.note(|progress| progress.lacking_bytes = room - free_bytes);
             let cause = format!(
-                "rebuilding it for this version needs {new_bytes} free bytes, and the disk has {free_bytes}"
+                "rebuilding it and the later files for this version needs {room} free bytes, and the disk has {free_bytes}"
             );
             return Err(StoreError::io(path)(io::Error::new(io::ErrorKind::StorageFull, cause)));
         }
         Ok((new_bytes, free_bytes))
     }
 
-    fn rebuild(&self, File { path, sections, .. }: File) -> Result<(), StoreError> {
-        let (new_bytes, free_bytes) = self.room_for(&path, &sections)?;
+    fn rebuild(&self, File { path, sections, .. }: File, room: u64) -> Result<(), StoreError> {
+        let (new_bytes, free_bytes) = self.room_for(&path, &sections, room)?;
         // Each part repeats the common words.
         let parts_bytes = new_bytes + new_bytes / 2;
         let spills = parts_bytes > self.most_kept_bytes && free_bytes >= new_bytes + parts_bytes;

@@ -178,6 +178,26 @@ fn it_says_how_much_disk_it_lacks_and_goes_on_once_there_is_room() {
 }
 
 #[test]
+fn the_room_that_it_asks_for_is_enough_for_every_file() {
+    let (disk, mut history) = (MemoryDisk::new(0), History::new());
+    let store = open(&disk);
+    for documents in [0..1, 1..500] {
+        history.commit_to_all(documents.map(|document| put(document, 1)));
+        history.feed(&store);
+        store.checkpoint(Index::Keyword).unwrap();
+    }
+    let views = vec![history.view()];
+    let expected = answers(&store, &views);
+    drop(store);
+    age_keyword_files(&disk);
+    let aged = Aged { history, views, disk, expected };
+    let full = aged.disk.used_bytes();
+    aged.disk.set_capacity(full);
+    aged.disk.set_capacity(full + aged.migrate().1.last().unwrap().lacking_bytes);
+    aged.migrate().0.unwrap();
+}
+
+#[test]
 fn a_damaged_file_is_never_rebuilt_under_a_fresh_checksum() {
     let aged = Aged::new(4);
     let name =
