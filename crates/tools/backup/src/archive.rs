@@ -14,6 +14,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMode, PutPayload, local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
+use tidemark_core::DocKey;
 use tidemark_env::state_file::{self, StateFileError, Version};
 use tokio::{
     task::spawn_blocking,
@@ -40,6 +41,8 @@ const SLOWEST_LINK: u64 = 50_000;
 #[derive(Clone)]
 pub struct Archive {
     location: String,
+    /// Eight digits that tell this place from others.
+    mark: String,
     store: Arc<dyn ObjectStore>,
     /// Writes to a folder go here, since the store would make a missing one anew.
     folder: Option<Folder>,
@@ -56,21 +59,27 @@ impl Archive {
     /// `location` is a folder or `s3://BUCKET/PREFIX`. S3 is set up by the usual `AWS_` variables. Either may be
     /// out of service for as long as `patience`.
     pub fn open(location: &str, patience: Duration) -> Result<Self> {
-        let store: Arc<dyn ObjectStore> = match location.split_once("://") {
+        let (store, identity): (Arc<dyn ObjectStore>, _) = match location.split_once("://") {
             None if !FolderPath::new(location).is_dir() => return Err(Error::Location(location.into())),
-            None => Arc::new(LocalFileSystem::new_with_prefix(location)?),
+            None => (
+                Arc::new(LocalFileSystem::new_with_prefix(location)?),
+                folder::identity(FolderPath::new(location)).map_err(|_| Error::Location(location.into()))?,
+            ),
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 let is_name = bucket.chars().all(|it| it.is_ascii_alphanumeric() || ".-_:".contains(it));
                 let prefix = Path::parse(prefix).ok().filter(|_| is_name && !bucket.is_empty());
                 let prefix = prefix.ok_or_else(|| Error::Location(location.into()))?;
-                Arc::new(PrefixStore::new(s3::client(bucket)?, prefix))
+                let (client, endpoint) = s3::client(bucket)?;
+                let identity = format!("{} {bucket} {prefix}", endpoint.trim_end_matches('/'));
+                (Arc::new(PrefixStore::new(client, prefix)), identity)
             }
             Some(_) => return Err(Error::Location(location.into())),
         };
         let location = location.trim_end_matches('/').into();
+        let mark = DocKey::of(&identity).0[..4].iter().map(|byte| format!("{byte:02x}")).collect();
         let (has_answered, newest_format) = Default::default();
-        Ok(Self { location, store, folder: None, patience, has_answered, is_new: false, newest_format })
+        Ok(Self { location, mark, store, folder: None, patience, has_answered, is_new: false, newest_format })
     }
 
     /// Like [`Self::open`], but makes a missing folder, which only its owner can read.
@@ -80,6 +89,14 @@ impl Archive {
                 .map_err(|error| Error::Folder(location.into(), error))?;
         }
         Ok(Self { is_new: true, ..Self::open(location, patience)? })
+    }
+
+    pub(crate) fn mark(&self) -> &str {
+        &self.mark
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        self.patience
     }
 
     /// Fails if a file that has been read is of a later level, and so may hold what the nodes of this one can't read.
@@ -102,10 +119,10 @@ impl Archive {
             return Ok(());
         }
         let path = name.into();
-        self.replace(name, &"first").await?;
-        let version = async || within(REQUEST_TIME, s3::mode_to_replace(&*self.store, &path)).await;
-        let outdated = self.patiently(version).await?;
-        self.replace(name, &"second").await?;
+        self.write_once(name, &"first").await?;
+        let read = async || within(REQUEST_TIME, s3::read_to_replace(&*self.store, &path)).await;
+        let (first, outdated) = self.patiently(read).await?;
+        self.replace(name, &mut first.into(), &"second").await?;
         for (mode, condition) in [(outdated, "If-Match"), (PutMode::Create, "If-None-Match")] {
             if self.write_if(mode, name, &"late").await? || self.read::<String>(name).await? != "second" {
                 return Err(Error::IgnoresCondition(condition));
@@ -132,25 +149,38 @@ impl Archive {
     pub(crate) async fn write<T: Serialize>(&self, name: &str, value: &T) -> Result<()> {
         let bytes = state_file::encode(FORMAT_VERSION, &(name, value));
         if let Some(folder) = &self.folder {
-            return self.write_to_folder(folder, name, bytes.into()).await;
+            return self.write_to_folder(folder, name, bytes.into(), None).await.map(drop);
         }
         let (time, bytes) = (transfer_time(bytes.len() as u64), PutPayload::from(bytes));
         self.patiently(async || within(time, self.store.put(&name.into(), bytes.clone())).await).await?;
         Ok(())
     }
 
-    /// As [`Self::write`], for a file that is written again and again. S3 may carry out a request long after it was given
-    /// up, so each names the version that it replaces.
-    pub(crate) async fn replace<T: Serialize>(&self, name: &str, value: &T) -> Result<()> {
-        if self.is_folder() {
-            return self.write(name, value).await;
+    /// As [`Self::write`], if the file still holds `stored`, which then becomes the new bytes. Returns false if another
+    /// writer has changed it. So no write undoes a later one, however long it is held up.
+    pub(crate) async fn replace<T: Serialize>(
+        &self,
+        name: &str,
+        stored: &mut Arc<[u8]>,
+        value: &T,
+    ) -> Result<bool> {
+        let bytes = Arc::from(state_file::encode(FORMAT_VERSION, &(name, value)));
+        let is_saved = if let Some(folder) = &self.folder {
+            self.write_to_folder(folder, name, Arc::clone(&bytes), Some(stored.clone())).await?
+        } else {
+            let (path, time) = (name.into(), transfer_time((stored.len() + bytes.len()) as u64));
+            match self
+                .patiently(async || within(time, s3::replace(&*self.store, &path, stored, &bytes)).await)
+                .await
+            {
+                Err(object_store::Error::NotFound { .. }) => return Err(Error::Away(self.to_string())),
+                outcome => outcome?,
+            }
+        };
+        if is_saved {
+            *stored = bytes;
         }
-        let path = name.into();
-        let bytes = PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value)));
-        let put = || s3::replace(&*self.store, &path, &bytes);
-        let time = transfer_time(2 * bytes.content_length() as u64);
-        self.patiently(async || within(time, put()).await).await?;
-        Ok(())
+        Ok(is_saved)
     }
 
     /// As [`Self::write`], but on S3 it leaves a file that exists, however late the request lands.
@@ -171,20 +201,29 @@ impl Archive {
     }
 
     /// Waits for a folder that is away, full or failing.
-    async fn write_to_folder(&self, folder: &Folder, name: &str, bytes: Arc<[u8]>) -> Result<()> {
+    async fn write_to_folder(
+        &self,
+        folder: &Folder,
+        name: &str,
+        bytes: Arc<[u8]>,
+        expected: Option<Arc<[u8]>>,
+    ) -> Result<bool> {
         let (began, unwritable) =
             (Instant::now(), |error| Error::Unwritable(format!("{self}/{name}"), error));
         loop {
             // A write that hangs is not made again, since it could still replace a later one's file.
             let (time, file) = (transfer_time(bytes.len() as u64).max(self.patience), name.to_owned());
-            let (folder, bytes) = (folder.clone(), bytes.clone());
-            let write = timeout(time, spawn_blocking(move || folder.write(&file, &bytes))).await;
-            let Err(error) =
-                write.map_err(io::Error::from).and_then(|ended| Ok(ended?)).map_err(unwritable)?
-            else {
-                self.has_answered.store(true, Relaxed);
-                return Ok(());
-            };
+            let (folder, bytes, expected) = (folder.clone(), bytes.clone(), expected.clone());
+            let write =
+                timeout(time, spawn_blocking(move || folder.write(&file, &bytes, expected.as_deref()))).await;
+            let error =
+                match write.map_err(io::Error::from).and_then(|ended| Ok(ended?)).map_err(unwritable)? {
+                    Ok(is_saved) => {
+                        self.has_answered.store(true, Relaxed);
+                        return Ok(is_saved);
+                    }
+                    Err(error) => error,
+                };
             let is_away = error.kind() == io::ErrorKind::NotFound;
             if began.elapsed() >= self.patience || !(is_away || self.has_answered.load(Relaxed)) {
                 return Err(if is_away { Error::Away(self.to_string()) } else { unwritable(error) });
@@ -204,9 +243,18 @@ impl Archive {
         last_old: u32,
         upgrade: impl FnOnce(Old) -> T,
     ) -> Result<T> {
-        let bytes = self.fetch(name).await?;
-        match self.decode::<Old>(name, last_old, &bytes) {
-            Err(Error::Unreadable(StateFileError::Newer { .. })) => self.decode(name, FORMAT_VERSION, &bytes),
+        self.decode_either(name, &self.fetch(name).await?, last_old, upgrade)
+    }
+
+    pub(crate) fn decode_either<Old: DeserializeOwned, T: DeserializeOwned>(
+        &self,
+        name: &str,
+        bytes: &[u8],
+        last_old: u32,
+        upgrade: impl FnOnce(Old) -> T,
+    ) -> Result<T> {
+        match self.decode::<Old>(name, last_old, bytes) {
+            Err(Error::Unreadable(StateFileError::Newer { .. })) => self.decode(name, FORMAT_VERSION, bytes),
             old => old.map(upgrade),
         }
     }
@@ -225,7 +273,7 @@ impl Archive {
     }
 
     /// Waits for a folder that is away. A file is missing only if the backup was there before and after the attempt.
-    async fn fetch(&self, name: &str) -> Result<Vec<u8>> {
+    pub(crate) async fn fetch(&self, name: &str) -> Result<Vec<u8>> {
         let Some(folder) = &self.folder else { return self.fetch_now(name).await };
         let is_away = async || matches!(tokio::fs::try_exists(&folder.witness).await, Ok(false));
         let began = Instant::now();
@@ -311,6 +359,7 @@ mod tests {
         let archive = Archive {
             newest_format: Arc::default(),
             location: "s3://slow".into(),
+            mark: String::new(),
             folder: None,
             store: Arc::new(ThrottledStore::new(InMemory::new(), config)),
             patience: Duration::from_secs(60),
@@ -339,5 +388,19 @@ mod tests {
         };
         tokio::join!(archive.write("id/seals", &2), mend).0.unwrap();
         assert_eq!(archive.read::<i32>("id/seals").await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn of_several_writers_that_went_on_from_one_file_in_a_folder_only_one_replaces_it() {
+        let root = tempfile::tempdir().unwrap();
+        let mut archive = Archive::create(root.path().to_str().unwrap(), Duration::from_secs(600)).unwrap();
+        archive.begin_backup("id").unwrap();
+        archive.write("id/seals", &0).await.unwrap();
+        let first = Arc::from(archive.fetch("id/seals").await.unwrap());
+        let save = async |writer| {
+            archive.replace("id/seals", &mut Arc::clone(&first), &writer).await.unwrap().then_some(writer)
+        };
+        let saved = Vec::from_iter(futures::future::join_all((1..9).map(save)).await.into_iter().flatten());
+        assert_eq!(saved, [archive.read::<i32>("id/seals").await.unwrap()]);
     }
 }

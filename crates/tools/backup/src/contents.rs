@@ -4,7 +4,7 @@
 //! replaces. Each names only files that were saved before it. All other files are written once, under a name
 //! with a random part, so neither a crash nor a second writer can spoil what those two describe.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -35,7 +35,7 @@ pub const FILES_AT_ONCE: usize = 12;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest<S = Settings> {
-    /// Random. It names the folder of the other files, and the follower.
+    /// Random, and then the mark of the place where it was made. It names the folder of the other files.
     pub id: String,
     pub cluster: u128,
     pub settings: S,
@@ -216,15 +216,39 @@ pub struct Backup {
     pub(crate) archive: Archive,
     pub manifest: Manifest,
     pub seals: Seals,
+    /// The seals file as this run last read or wrote it. No other version is ever replaced.
+    pub(crate) stored_seals: Arc<[u8]>,
 }
 
 impl Backup {
-    pub async fn open(mut archive: Archive) -> Result<Self> {
+    pub async fn open(archive: Archive) -> Result<Self> {
         let manifest =
             Self::manifest(&archive).await?.ok_or_else(|| Error::NoManifest(archive.to_string()))?;
-        let seals = archive.read_either(&seals_name(&manifest), 1, |old: SealsOfFormat1| old.into()).await?;
-        archive.continue_backup(&manifest.id);
-        Ok(Self { archive, manifest, seals })
+        let id = manifest.id.clone();
+        let mut backup = Self { archive, manifest, seals: Seals::default(), stored_seals: Arc::default() };
+        backup.read_seals().await?;
+        backup.archive.continue_backup(&id);
+        Ok(backup)
+    }
+
+    /// Takes the stored seals in place of this run's, if another run has replaced them. Returns whether one has.
+    pub(crate) async fn read_seals(&mut self) -> Result<bool> {
+        let name = seals_name(&self.manifest);
+        let bytes = self.archive.fetch(&name).await?;
+        let is_new = self.stored_seals.is_empty() || bytes != *self.stored_seals;
+        if is_new {
+            self.seals = self.archive.decode_either(&name, &bytes, 1, |old: SealsOfFormat1| old.into())?;
+            self.stored_seals = bytes.into();
+        }
+        Ok(is_new)
+    }
+
+    /// Fails if the backup has been removed, or another has taken its place.
+    pub(crate) async fn check_presence(&self) -> Result<()> {
+        match Self::manifest(&self.archive).await? {
+            Some(found) if found.id == self.manifest.id => Ok(()),
+            _ => Err(Error::Away(self.archive.to_string())),
+        }
     }
 
     /// The commits that it is a copy of, as the cluster's clients saw them.
@@ -252,8 +276,13 @@ impl Backup {
         }
     }
 
-    pub(crate) async fn save_seals(&self) -> Result<()> {
-        self.archive.replace(&seals_name(&self.manifest), &self.seals).await
+    pub(crate) async fn save_first_seals(&self) -> Result<()> {
+        self.archive.write_once(&seals_name(&self.manifest), &self.seals).await
+    }
+
+    /// Returns false, and saves nothing, if another run has replaced the file since this one read it.
+    pub(crate) async fn save_seals(&mut self) -> Result<bool> {
+        self.archive.replace(&seals_name(&self.manifest), &mut self.stored_seals, &self.seals).await
     }
 
     /// Makes the backup whole.

@@ -15,6 +15,7 @@ use crate::{
     Archive, Backup, Cluster, Manifest, Seals,
     contents::{FILES_AT_ONCE, Series, outer},
     error::{Error, Result},
+    known::Known,
 };
 
 /// Each page is a pass over the partition's table, so there should be few: ten for 2.5 million documents, of
@@ -34,13 +35,14 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     for slots in cluster.slot_ranges() {
         progress.inc_length(cluster.wait_for(slots.start, |_| None).await?.documents.values().sum());
     }
-    let id = cluster.unique_name();
+    let id = format!("{}-{}", cluster.unique_name(), archive.mark());
     archive.begin_backup(&id)?;
     archive.prove_conditions(&format!("{id}/begun")).await?;
     // A writer may be removed between the commits to copy and any later look.
     let earlier_writers = cluster.writers().await?;
     let (asked, was_closed) = (cluster.env.now(), cluster.may_lack_seals().await?);
-    let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
+    let known = &Known::default();
+    let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, known, progress };
     let (Copied { at, puts, deletes, doubts }, mut age) =
         copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
@@ -72,10 +74,12 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
             asked: Some(asked),
             ..Seals::default()
         },
+        stored_seals: Default::default(),
     };
     backup.copy_orders(cluster).await?;
     backup.seals.is_of_closed_cluster = was_closed || cluster.may_lack_seals().await?;
-    backup.save_seals().await?;
+    backup.save_first_seals().await?;
+    backup.read_seals().await?;
     // Another run may have finished here meanwhile, and be followed.
     check_unused(&backup.archive).await?;
     backup.save_manifest().await?;
@@ -96,6 +100,8 @@ pub(crate) struct Copier<'a> {
     pub folder: String,
     /// Otherwise the deletes, doubts and releases alone.
     pub with_puts: bool,
+    /// What is left out.
+    pub known: &'a Known,
     pub progress: &'a ProgressBar,
 }
 
@@ -171,10 +177,15 @@ impl Copier<'_> {
         let mut slot = slots.start;
         loop {
             let (answered, page) = self.cluster.ask(slot, at, |_| request.clone()).await?;
-            for chunk in page.iter().filter_map(Stocked::delete).collect::<Vec<_>>().chunks(MAX_BATCH_OPS) {
+            let (all_deletes, all_facts) =
+                (page.iter().filter_map(Stocked::delete), page.iter().flat_map(facts));
+            for chunk in Vec::from_iter(all_deletes.filter(|it| !self.known.has_delete(index, it)))
+                .chunks(MAX_BATCH_OPS)
+            {
                 deletes.append(self.archive, chunk).await?;
             }
-            for chunk in Vec::from_iter(page.iter().flat_map(facts)).chunks(MAX_BATCH_OPS) {
+            for chunk in Vec::from_iter(all_facts.filter(|it| !self.known.has_fact(it))).chunks(MAX_BATCH_OPS)
+            {
                 doubts.append(self.archive, chunk).await?;
             }
             let held: Vec<_> =

@@ -12,7 +12,7 @@ pub enum Error {
     Location(String),
     #[error("cannot make the folder {0}: {1}")]
     Folder(String, io::Error),
-    #[error("the backup is no longer in {0}: was its volume unmounted, or the folder moved or removed?")]
+    #[error("the backup is no longer in {0}: was its volume unmounted, or was it moved or removed?")]
     Away(String),
     #[error("cannot write {0}: {1}")]
     Unwritable(String, io::Error),
@@ -69,6 +69,8 @@ pub enum Error {
         "the old cluster's last seals could not be read, so the restore is unfinished; run it again: {0}"
     )]
     LastSeals(Box<Error>),
+    #[error("another follower keeps changing the backup in {0}; stop that one, and try again")]
+    OtherFollower(String),
     #[error("no follower has that id; `tidemark backup followers` lists them")]
     NoSuchFollower,
 }

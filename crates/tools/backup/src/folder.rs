@@ -7,8 +7,9 @@ use std::{
     fs::{self, DirBuilder, File},
     hash::{BuildHasher, RandomState},
     io::{self, Write},
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 #[derive(Clone)]
@@ -22,7 +23,8 @@ pub struct Folder {
 
 impl Folder {
     /// Replaces the file in one step, durably. Fails with `NotFound` while the backup is not there.
-    pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    /// Returns false if the file was to hold `expected`, and another writer has changed it.
+    pub fn write(&self, name: &str, bytes: &[u8], expected: Option<&[u8]>) -> io::Result<bool> {
         fs::metadata(&self.witness)?;
         let path = self.root.join(name);
         let parent = path.parent().expect("it is below the root");
@@ -33,10 +35,35 @@ impl Folder {
         }
         let draft = below_home.join(format!("draft-{:016x}", RandomState::new().hash_one(name)));
         let mut file = File::create_new(&draft)?;
-        let written = file.write_all(bytes).and_then(|()| file.sync_all());
-        written.and_then(|()| fs::rename(&draft, &path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        File::open(parent)?.sync_all()
+        let publish = |()| {
+            // Without the lock, a writer that is paused after its look would undo whatever is saved meanwhile.
+            let _lock = expected.map(|_| self.lock()).transpose()?;
+            if let Some(expected) = expected
+                && ![expected, bytes].contains(&&*fs::read(&path)?)
+            {
+                return Ok(false);
+            }
+            fs::rename(&draft, &path).map(|()| true)
+        };
+        let outcome = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(publish);
+        match outcome {
+            Ok(true) => File::open(parent)?.sync_all()?,
+            _ => drop(fs::remove_file(&draft)),
+        }
+        outcome
     }
+
+    fn lock(&self) -> io::Result<File> {
+        let file = File::options().append(true).create(true).open(self.home.join("lock"))?;
+        file.lock().map(|()| file)
+    }
+}
+
+/// Tells a folder from its copies, also from one that has the same path on another machine.
+pub fn identity(root: &Path) -> io::Result<String> {
+    let found = fs::metadata(root)?;
+    let made = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{} {} {}", root.canonicalize()?.display(), found.ino(), made.unwrap_or_default().as_nanos()))
 }
 
 /// Fails if the folder above is missing.

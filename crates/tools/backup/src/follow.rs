@@ -2,8 +2,10 @@
 //!
 //! The seals file says which commits it reaches, with their hashes, and the follower goes on from exactly
 //! there. If the log no longer has those records, or has others in their place, the follower copies all the
-//! shards' deletes and facts again. Those are kept for ever, so no absence can leave a gap, and the log need not wait
+//! shards' deletes and facts that the backup lacks. Those are kept for ever, so no absence can leave a gap, and the log need not wait
 //! for a follower that has died.
+//!
+//! Several may follow one backup. Each replaces only the seals file that it went on from, and else goes on from the other's.
 
 use std::{cell::RefCell, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
@@ -17,7 +19,7 @@ use tidemark_core::{
 };
 use tidemark_log::LogError;
 use tidemark_wire::{Refusal, log::Rejection};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::{
     Archive, Backup, Cluster,
@@ -25,6 +27,7 @@ use crate::{
     contents::{Series, facts_of, outer},
     copy::{Copied, Copier},
     error::{Error, Result},
+    known::Known,
 };
 
 /// Each round writes the seals file once. S3 is slow to replace one object more often than this.
@@ -48,6 +51,10 @@ pub struct Follower<'a> {
     backup: Backup,
     own_deletes: PerIndex<OwnSeries>,
     own_doubts: OwnSeries,
+    /// The stored seals may name files that are missing.
+    must_mend: bool,
+    /// In the log's list. Copies of a backup have its id, but each needs a follower of its own.
+    name: String,
 }
 
 /// The place of this run's series among the backup's, once it has one. No other run appends to it.
@@ -80,21 +87,25 @@ impl OwnSeries {
 
 impl<'a> Follower<'a> {
     /// Returns once the backup has every delete, fact and seal order that was acknowledged before the call.
-    pub async fn start(cluster: &'a Cluster, mut backup: Backup) -> Result<Self> {
+    pub async fn start(cluster: &'a Cluster, backup: Backup) -> Result<Self> {
         if backup.manifest.cluster != cluster.id {
             return Err(Error::OtherCluster);
         }
+        backup.check_presence().await?;
         // The backup may have been copied to another store.
         backup
             .archive
             .prove_conditions(&format!("{}/tried/{}", backup.manifest.id, cluster.unique_name()))
             .await?;
-        // A backup of format 1 has none.
-        backup.seals.receipt_keys = cluster.receipt_keys(&[]).await?;
-        let mut follower =
-            Self { cluster, backup, own_deletes: PerIndex::default(), own_doubts: OwnSeries::default() };
-        follower.mend().await?;
-        follower.catch_up().await?;
+        let (id, mark) = (backup.manifest.id.clone(), backup.archive.mark());
+        let name = if id.ends_with(mark) { id.clone() } else { format!("{id}@{mark}") };
+        let (own_deletes, own_doubts) = Default::default();
+        let mut follower = Self { cluster, backup, own_deletes, own_doubts, must_mend: true, name };
+        follower.catch_up(true).await?;
+        // An id with no mark is an earlier release's, whose follower was listed under it.
+        if !id.contains('-') {
+            unlist(cluster, &id).await?;
+        }
         Ok(follower)
     }
 
@@ -112,12 +123,12 @@ impl<'a> Follower<'a> {
         rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             rounds.tick().await;
-            self.catch_up().await?;
+            self.catch_up(false).await?;
         }
     }
 
-    /// Copies again what the backup lacks of earlier followers' files.
-    async fn mend(&mut self) -> Result<()> {
+    /// Copies again what the backup lacks of earlier followers' files. Returns whether it lacked any.
+    async fn mend(&mut self) -> Result<bool> {
         let lacks_orders = matches!(self.backup.orders().await, Err(Error::Missing(_)));
         let later = self.backup.later_folder();
         let mut lacks_files = false;
@@ -132,17 +143,41 @@ impl<'a> Follower<'a> {
             lacks_files |= series.cut_at_missing::<FilingFact>(archive).await?;
         }
         // Every file is missing while the volume is away.
-        Backup::manifest(archive).await?.ok_or_else(|| Error::Away(archive.to_string()))?;
+        self.backup.check_presence().await?;
         if lacks_orders {
-            seals.orders = None;
+            self.backup.seals.orders = None;
         }
         if lacks_files {
             self.copy_tombstones().await?;
         }
-        Ok(())
+        Ok(lacks_orders || lacks_files)
     }
 
-    async fn catch_up(&mut self) -> Result<()> {
+    /// One round. It begins again if another follower saves first.
+    async fn catch_up(&mut self, is_first: bool) -> Result<()> {
+        let mut first_loss = None;
+        loop {
+            self.backup.check_presence().await?;
+            if self.backup.read_seals().await? {
+                (self.own_deletes, self.own_doubts) = Default::default();
+            }
+            if is_first {
+                // A backup of format 1 has none.
+                self.backup.seals.receipt_keys = self.cluster.receipt_keys(&[]).await?;
+            }
+            self.must_mend = self.must_mend && self.mend().await?;
+            self.add_later_seals().await?;
+            if self.backup.save_seals().await? {
+                self.must_mend = false;
+                return try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop);
+            }
+            if first_loss.get_or_insert_with(Instant::now).elapsed() > self.backup.archive.patience() {
+                return Err(Error::OtherFollower(self.backup.archive.to_string()));
+            }
+        }
+    }
+
+    async fn add_later_seals(&mut self) -> Result<()> {
         let (asked, was_closed) = (self.cluster.env.now(), self.cluster.may_lack_seals().await?);
         let newest = self.cluster.newest_past_the_fence().await?;
         for (index, stamp) in newest.iter() {
@@ -158,8 +193,7 @@ impl<'a> Follower<'a> {
         self.backup.seals.roles = Some(self.cluster.roles().await?);
         self.backup.seals.asked = Some(asked);
         self.backup.seals.is_of_closed_cluster = was_closed || self.cluster.may_lack_seals().await?;
-        self.backup.save_seals().await?;
-        try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
+        Ok(())
     }
 
     /// Adds the deletes and facts up to `newest` at least. Returns false if the log does not go on from the backup.
@@ -231,7 +265,9 @@ impl<'a> Follower<'a> {
     /// log is read meanwhile.
     async fn copy_tombstones(&mut self) -> Result<()> {
         let (cluster, archive, progress) = (self.cluster, &self.backup.archive, &ProgressBar::hidden());
-        let copier = Copier { cluster, archive, folder: self.new_folder(), with_puts: false, progress };
+        let known = &Known::of(&self.backup).await?;
+        let copier =
+            Copier { cluster, archive, folder: self.new_folder(), with_puts: false, known, progress };
         let tails = PerIndex::<RefCell<Option<Tail>>>::default();
         let begin_tails = async |at: &PerIndex<CommitStamp>| {
             at.iter().for_each(|(index, &through)| {
@@ -278,7 +314,7 @@ impl<'a> Follower<'a> {
 
     /// Tells the log what is saved, which is how a follower that has stopped is noticed.
     async fn report(&self, index: Index) -> Result<()> {
-        let (id, copied) = (&self.backup.manifest.id, self.backup.seals.through[index].commit);
+        let (id, copied) = (&self.name, self.backup.seals.through[index].commit);
         let report = async |deadline| match self.cluster.log.follow(index, id, Some(copied), deadline).await {
             // The next round finds that out too, and mends it.
             Ok(_) | Err(LogError::Rejected(Rejection::CommitExpired { .. })) => Ok(()),
@@ -288,7 +324,7 @@ impl<'a> Follower<'a> {
     }
 }
 
-/// The id of each backup that has been followed, and by how many commits it trails each index.
+/// The name of each backup that has been followed, and by how many commits it trails each index.
 pub async fn followers(cluster: &Cluster) -> Result<BTreeMap<String, PerIndex<Option<u64>>>> {
     let mut followers = BTreeMap::<_, PerIndex<_>>::new();
     for index in Index::ALL {
@@ -300,10 +336,19 @@ pub async fn followers(cluster: &Cluster) -> Result<BTreeMap<String, PerIndex<Op
     Ok(followers)
 }
 
+/// The marks of places may be left off, if only one row has that id.
 pub async fn remove_follower(cluster: &Cluster, id: &str) -> Result<()> {
-    if !followers(cluster).await?.contains_key(id) {
-        return Err(Error::NoSuchFollower);
+    let names = Vec::from_iter(followers(cluster).await?.into_keys());
+    let places =
+        names.iter().filter(|name| name.strip_prefix(id).is_some_and(|rest| rest.starts_with(['-', '@'])));
+    match &Vec::from_iter(places)[..] {
+        _ if names.iter().any(|name| name == id) => unlist(cluster, id).await,
+        [only] => unlist(cluster, only).await,
+        _ => Err(Error::NoSuchFollower),
     }
+}
+
+async fn unlist(cluster: &Cluster, id: &str) -> Result<()> {
     for index in Index::ALL {
         let remove =
             async |deadline| Failure::unless_gone(cluster.log.follow(index, id, None, deadline).await);

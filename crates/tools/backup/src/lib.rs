@@ -13,6 +13,7 @@ mod copy;
 mod error;
 mod folder;
 mod follow;
+mod known;
 mod offsets;
 mod orders;
 mod restore;

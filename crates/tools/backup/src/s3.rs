@@ -26,7 +26,8 @@ const CREDENTIAL_SOURCES: [&[Key]; 5] = [
 const CLIENT_RETRIES: usize = 2;
 
 /// A client for the bucket, set up by the `AWS_` variables. It sends nothing yet.
-pub fn client(bucket: &str) -> Result<AmazonS3> {
+/// With it comes the server's address, which is empty for Amazon's own.
+pub fn client(bucket: &str) -> Result<(AmazonS3, String)> {
     let variables =
         env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     let builder = configured(variables)?
@@ -34,7 +35,8 @@ pub fn client(bucket: &str) -> Result<AmazonS3> {
         // The client has one time limit for all requests. The archive sets its own, by each file's size.
         .with_config(Key::Client(ClientConfigKey::Timeout), "1day")
         .with_retry(RetryConfig { max_retries: CLIENT_RETRIES, ..RetryConfig::default() });
-    Ok(builder.build()?)
+    let endpoint = [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| builder.get_config_value(key));
+    Ok((builder.build()?, endpoint.unwrap_or_default()))
 }
 
 /// Refuses the slips that the client would only report later, and without the variable's name.
@@ -81,23 +83,30 @@ fn configured(variables: impl Iterator<Item = (String, String)>) -> Result<Amazo
     Err(Error::NoCredentials)
 }
 
-/// Replaces a file, unless it changes in the meantime. S3 may carry out a request long after it was given up, and a
-/// plain write would then undo later ones.
-pub async fn replace(store: &dyn ObjectStore, path: &Path, bytes: &PutPayload) -> object_store::Result<()> {
-    let mode = mode_to_replace(store, path).await?;
-    store.put_opts(path, bytes.clone(), mode.into()).await.map(drop)
+/// Replaces a file if it holds `expected`, and returns false if another writer has changed it. S3 may carry out a request
+/// long after it was given up, so the write names the version that was compared.
+pub async fn replace(
+    store: &dyn ObjectStore,
+    path: &Path,
+    expected: &[u8],
+    bytes: &[u8],
+) -> object_store::Result<bool> {
+    let (found, unchanged) = read_to_replace(store, path).await?;
+    if found != expected {
+        // An earlier attempt may have landed, and its answer been lost.
+        return Ok(found == bytes);
+    }
+    store.put_opts(path, bytes.to_vec().into(), unchanged.into()).await.map(|_| true)
 }
 
-/// The condition that a file is still as it is now.
-pub async fn mode_to_replace(store: &dyn ObjectStore, path: &Path) -> object_store::Result<PutMode> {
-    let found = match store.get(path).await {
-        Err(object_store::Error::NotFound { .. }) => return Ok(PutMode::Create),
-        found => found?,
-    };
+/// A file, and the condition that it is still as it is now.
+pub async fn read_to_replace(
+    store: &dyn ObjectStore,
+    path: &Path,
+) -> object_store::Result<(Vec<u8>, PutMode)> {
+    let found = store.get(path).await?;
     let e_tag = found.meta.e_tag.clone();
-    // Read to its end, the connection serves the next request.
-    found.bytes().await?;
-    Ok(PutMode::Update(UpdateVersion { e_tag, version: None }))
+    Ok((found.bytes().await?.into(), PutMode::Update(UpdateVersion { e_tag, version: None })))
 }
 
 /// Returns false if the store says that the condition does not hold.

@@ -18,7 +18,7 @@ use crate::harness::eventually;
 
 #[derive(Default)]
 pub struct State {
-    objects: HashMap<String, Bytes>,
+    pub objects: HashMap<String, Bytes>,
     /// The answers to the next writes of a file whose name ends so.
     pub refusals: Vec<(&'static str, StatusCode)>,
     /// The answer to every request, with S3's name for it.

@@ -6,6 +6,7 @@ mod bucket;
 mod closed_output;
 mod cold_tombstones;
 mod corrections;
+mod followers;
 mod histories;
 mod imports;
 mod levels;

@@ -189,3 +189,15 @@ async fn a_follower_whose_copy_outlasts_the_log_has_the_deletes_from_meanwhile()
     tokio::join!(bucket.place.run("backup follow --once", Some(&source)), meanwhile).0.unwrap();
     assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["2 deletes"]);
 }
+
+#[tokio::test]
+async fn a_late_follower_stores_only_the_deletes_that_the_backup_lacks() {
+    let (source, bucket) = tokio::join!(Cluster::start(), Bucket::start());
+    source.write("keyword", deletes(1000..1020, 1)).await;
+    bucket.place.run("backup create", Some(&source)).await.unwrap();
+    source.write("keyword", deletes([1000], 2)).await;
+    seal_and_trim(&source, 0).await;
+    bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
+    assert!(bucket.state().writes.iter().any(|write| write.path.contains("/later/")), "the log still served");
+    assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["22 deletes"]);
+}
