@@ -4,7 +4,7 @@ from tidemark import TidemarkError
 from tidemark._calls import Calls
 
 
-def erasure(number, began, phase, state="erased", doubted_holds=(), withheld=()):
+def erasure(number, began, phase, state="erased", doubted_holds=(), withheld=(), previous=None):
     nodes, holds = [{"state": state}], [{"id": id} for id in doubted_holds]
     return {
         "number": number,
@@ -14,6 +14,7 @@ def erasure(number, began, phase, state="erased", doubted_holds=(), withheld=())
         "doubted_holds": holds,
         "withheld": None if withheld is None else len(withheld),
         "withheld_ids": withheld or [],
+        "previous": previous,
     }
 
 
@@ -35,6 +36,11 @@ def wait_through(*answers, **options):
 def test_a_wait_ends_with_its_own_erasure_or_a_later_one():
     wait_through((2, "noon", "deleting"), (2, "noon", "cleaning"), (2, "noon", "finished"))
     wait_through((2, "noon", "deleting"), (3, "evening", "finished"))
+
+
+def test_a_wait_ends_with_its_own_erasure_although_later_ones_keep_coming():
+    after = lambda number: ("deleting", "erased", [], None, erasure(number, "noon", "finished"))  # noqa: E731
+    wait_through((2, "noon", *after(1)), (3, "evening", *after(1)), (4, "night", *after(2)))
 
 
 @pytest.mark.parametrize("other", [(1, "morning", "finished"), (2, "evening", "finished")])

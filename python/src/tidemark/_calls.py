@@ -587,10 +587,8 @@ class Calls:
         return (yield from self._await_erasure(erasure, timeout, keep_withheld)) if wait else erasure
 
     def _await_erasure(self, erasure: Json, timeout: timedelta | None, keep_withheld: bool) -> Call[Json]:
-        began, most_withheld = time.monotonic(), erasure
-        while erasure["phase"] != "finished" or any(
-            node["state"] not in ("erased", "away") for node in erasure["nodes"]
-        ):
+        began, awaited, most_withheld = time.monotonic(), erasure["number"], erasure
+        while not _is_erased(erasure):
             if erasure["phase"] == "finished" and erasure.get("doubted_holds"):
                 ids = [hold["id"] for hold in erasure["doubted_holds"]]
                 raise TidemarkError(
@@ -605,8 +603,8 @@ class Calls:
             is_same = (latest["number"], latest["began"]) == (erasure["number"], erasure["began"])
             if not is_same and latest["number"] <= erasure["number"]:
                 raise TidemarkError(f"a forced recovery has lost erasure {erasure['number']}; erase again")
-            erasure = latest
-            # A withheld row that is replaced meanwhile may stay in a file, and is soon no longer counted.
+            erasure = _first_result(latest, awaited)
+            # A shard of 0.6.0 soon stops counting a replaced draft, though a file may keep it.
             most_withheld = max(erasure, most_withheld, key=lambda it: it["withheld"] or 0)
         if most_withheld["withheld"] and not keep_withheld:
             raise TidemarkError(
@@ -641,6 +639,19 @@ class Calls:
 
     def status(self) -> Call[Json]:
         return self.send("GET", "/v1/status")
+
+
+def _is_erased(erasure: Json) -> bool:
+    is_finished: bool = erasure["phase"] == "finished"
+    return is_finished and all(node["state"] in ("erased", "away") for node in erasure["nodes"])
+
+
+def _first_result(latest: Json, awaited: int) -> Json:
+    """Frequent calls keep the latest erasure unfinished for ever, but the one before it may do."""
+    previous: Json | None = latest.get("previous")
+    if previous and previous["number"] >= awaited and (_is_erased(previous) or previous["doubted_holds"]):
+        return previous
+    return latest
 
 
 def _never_left(error: BaseException) -> bool:

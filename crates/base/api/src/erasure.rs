@@ -30,8 +30,15 @@ pub struct Erasure {
     /// The ids of up to 100 of them.
     #[serde(default)]
     pub withheld_ids: Vec<String>,
-    /// Every node, as it answered just now. Empty until the phase is `cleaning`.
+    /// For 0.5.0's clients, whose wait fails only on this. Once it has finished, it is empty only if `withheld` is 0.
+    #[serde(default)]
+    pub spared: Vec<String>,
+    /// Every node, as it answered just now. Until the phase is `cleaning`, only those that it waits for.
     pub nodes: Vec<ErasureNode>,
+    /// From `GET`, while this one is unfinished: the last that has finished. It serves whoever waits for that number or a lower one.
+    #[serde(default)]
+    #[schema(no_recursion)]
+    pub previous: Option<Box<Erasure>>,
 }
 
 /// What an erasure would do about the holds, if it began now.

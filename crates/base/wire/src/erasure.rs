@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Commits, SlotRange, Timestamp};
+use tidemark_core::{Commit, Commits, Since, SlotRange, Timestamp};
 pub use tidemark_requests::{FindSealed, Removal, Removals, SealedFound};
 
 use crate::{Call, Link, log::Hold};
@@ -13,10 +13,14 @@ pub const FINISH_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Erasures {
-    /// An erasure covers all that earlier ones did, so it takes the place of any that was running.
+    /// The one that is running, or else the last that ran. An erasure covers all that earlier ones did.
     pub latest: Option<Erasure>,
     /// The goal of the last one that finished. A node must reach it before it serves.
     pub required: Option<Goal>,
+    /// It begins when `latest` finishes. Each further command takes its place.
+    pub queued: Since<8, Option<Erasure>>,
+    /// The last one that finished, while `latest` is running. A command may still be waiting for its result.
+    pub previous: Since<8, Option<Erasure>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,7 +74,8 @@ pub struct Goal {
 /// A change to [`Erasures`]. One that names another erasure than the latest is ignored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
-    /// Without `ends_holds`, it is ignored while an erasure is running.
+    /// Without `ends_holds`, it is ignored while an erasure is running. With it, it takes the place of an automatic one,
+    /// and is queued behind another command's. Before level 8 it takes the place of either.
     Begin { seals: Commits, ends_holds: bool },
     /// Notes holds that are about to be ended.
     ListHolds { number: u64, holds: Vec<Hold> },

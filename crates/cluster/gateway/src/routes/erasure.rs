@@ -7,7 +7,7 @@ use tidemark_core::Commits;
 use tidemark_log::LogClient;
 use tidemark_wire::{
     Refusal,
-    erasure::{Cleanness, Phase, Step},
+    erasure::{self, Cleanness, Erasures, Phase, Step},
     log::Hold,
     map::{ClusterMap, Member, NodeState},
     shard::{CountWithheld, WithheldCount},
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const MOST_IDS: u32 = 100;
+/// Stands for withheld filings that may be stored, and whose ids are not known.
+const UNNAMED: &str = "(unknown)";
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 fn no_report(refusal: Refusal) -> ApiError {
@@ -109,35 +111,57 @@ impl Gateway {
             let log = self.unless_late_copy(self.harm_of_erasing_again()).await?.log_for_change()?;
             let step = Step::Begin { seals, ends_holds: true };
             log.take_erasure_step(step, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
-            self.erasure().await
+            self.report_on_latest(self.erasures().await?).await
         };
         audit.around(begin, |erasure| format!("erasure {}", erasure.number)).await
     }
 
     async fn harm_of_erasing_again(&self) -> Result<Option<&'static str>, ApiError> {
-        let erasures = self.services()?.log.erasures(Instant::now() + TIMEOUT).await.map_err(no_report)?;
-        if erasures.latest.is_none() {
+        if self.erasures().await?.latest.is_none() {
             return Ok(None);
         }
         Ok((!self.holds_to_erase().await?.holds.is_empty())
             .then_some("end holds that an earlier erasure has left"))
     }
 
-    /// The latest erasure.
+    async fn erasures(&self) -> Result<Erasures, ApiError> {
+        self.services()?.log.erasures(Instant::now() + TIMEOUT).await.map_err(no_report)
+    }
+
+    /// The latest erasure, with the last that has finished.
     pub async fn erasure(&self) -> Result<Erasure, ApiError> {
-        let Services { log, views, map, .. } = self.services()?;
-        let numbering = views.known_numbering().await?;
-        let erasures = log.erasures(Instant::now() + TIMEOUT).await.map_err(no_report)?;
+        let mut erasures = self.erasures().await?;
+        let previous = erasures.previous.0.take();
+        // A failure leaves it out, and whoever needs it asks again.
+        let previous = async { self.report_on(previous?).await.ok().map(Box::new) };
+        let (latest, previous) = tokio::join!(self.report_on_latest(erasures), previous);
+        Ok(Erasure { previous, ..latest? })
+    }
+
+    /// One that is queued is shown as `deleting`, with the nodes that the running one waits for.
+    async fn report_on_latest(&self, erasures: Erasures) -> Result<Erasure, ApiError> {
         let latest =
             erasures.latest.ok_or_else(|| not_found("no erasure has begun; POST /v1/erasures begins one"))?;
-        let (phase, finished) = match latest.phase {
+        let mut report = self.report_on(latest).await?;
+        if let Some(queued) = erasures.queued.0 {
+            let Erasure { ended_holds, mut nodes, .. } = report;
+            nodes.retain(|node| node.state != ErasureState::Erased);
+            report = Erasure { ended_holds, nodes, ..self.report_on(queued).await? };
+        }
+        Ok(report)
+    }
+
+    async fn report_on(&self, erasure: erasure::Erasure) -> Result<Erasure, ApiError> {
+        let Services { log, views, map, .. } = self.services()?;
+        let numbering = views.known_numbering().await?;
+        let (phase, finished) = match erasure.phase {
             Phase::Deleting => (ErasurePhase::Deleting, None),
             Phase::Expiring { .. } => (ErasurePhase::Expiring, None),
             Phase::Cleaning(_) => (ErasurePhase::Cleaning, None),
             Phase::Finished(_, time) => (ErasurePhase::Finished, Some(time)),
         };
         let map = map.borrow().clone();
-        let (nodes, doubted) = match latest.phase.goal() {
+        let (nodes, doubted) = match erasure.phase.goal() {
             Some(goal) => {
                 let replies = log.cleanness(goal, &map.members, |_| false).await;
                 let doubted = doubted_holds(log, &replies).await.map_err(no_report)?;
@@ -147,22 +171,29 @@ impl Gateway {
         };
         // A partition that can't answer has a shard that is named as away, or has yet to finish.
         let can_count = map.serving().partitions().all(|it| map.scattered_ready(it).len() > 0);
-        let withheld = match latest.phase {
+        let withheld = match erasure.phase {
             Phase::Cleaning(goal) if can_count => withheld(views, goal.cut).await.ok(),
             Phase::Finished(goal, _) if can_count => Some(withheld(views, goal.cut).await?),
             _ => None,
         };
+        let spared = match &withheld {
+            _ if finished.is_none() => Vec::new(),
+            Some(count) if count.filings == 0 || !count.ids.is_empty() => count.ids.clone(),
+            _ => vec![UNNAMED.into()],
+        };
         Ok(Erasure {
-            number: latest.number,
-            automatic: !latest.ends_holds,
+            number: erasure.number,
+            automatic: !erasure.ends_holds,
             phase,
-            began: latest.began,
+            began: erasure.began,
             finished,
-            ended_holds: numbering.outward(listed(latest.ended_holds)).holds,
+            ended_holds: numbering.outward(listed(erasure.ended_holds)).holds,
             doubted_holds: numbering.outward(listed(doubted)).holds,
             withheld: withheld.as_ref().map(|it| it.filings),
             withheld_ids: withheld.map(|it| it.ids).unwrap_or_default(),
+            spared,
             nodes,
+            previous: None,
         })
     }
 }

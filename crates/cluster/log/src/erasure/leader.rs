@@ -142,7 +142,7 @@ impl Leader {
     }
 
     async fn advance(&self, roll: &mut Roll, extension: &mut Option<Extension>) -> Result<(), Failure> {
-        let (Erasures { latest, required }, now) =
+        let (Erasures { latest, required, queued, .. }, now) =
             self.group.read(|state| (state.erasures().clone(), state.newest()));
         let is_due = |last_ms| Duration::from_millis(now.elapsed_ms - last_ms) >= *self.interval.borrow();
         let running = latest.as_ref().filter(|it| !matches!(it.phase, Phase::Finished(..)));
@@ -177,7 +177,7 @@ impl Leader {
                 // It takes two clean calls in a row, since a node that was found clean may then have copied from one that
                 // was asked later.
                 if self.call_roll(asked, roll, purpose).await < 2 {
-                    if is_due(began_ms)
+                    if (is_due(began_ms) || queued.0.is_some_and(|it| it.began_ms > began_ms))
                         && roll.waiting_since.take_if(|since| since.elapsed() >= HELD_UP_AFTER).is_some()
                         && let Some(goal) = self.extend(number, goal).await?
                     {

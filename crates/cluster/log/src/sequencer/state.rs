@@ -400,7 +400,7 @@ impl State {
                 Ok(())
             }
             Action::Erase(step) => {
-                erasures::take(&mut self.erasures, step, &record.stamp);
+                erasures::take(level, &mut self.erasures, step, &record.stamp);
                 Ok(())
             }
             Action::OffsetCommits(offset) => {

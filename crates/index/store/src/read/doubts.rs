@@ -64,7 +64,7 @@ impl Store {
             let (table, mut count) = (&self.documents.table, WithheldCount::default());
             let retentions =
                 PerIndex::from_fn(|index| with_index!(reader, index, |pinned| &pinned.snapshot.retention));
-            for ordinal in table.unusual.doubted.members() {
+            for ordinal in table.unusual.with_doubts.members() {
                 check(stop)?;
                 let document = table.lock(ordinal);
                 let (sealed, doubted) = (document.sealed(&cut), document.doubted(&view));
@@ -76,7 +76,15 @@ impl Store {
                     };
                     let withheld =
                         document.versions_above(index, sealed).take_while(|it| it.revision() <= doubted);
-                    Some((index, withheld.map(Version::born).find(|&born| !is_erased(born))?))
+                    // The table soon forgets a replaced draft, but any replica's files may keep one that outlived the cut.
+                    let successor = || {
+                        let first = document.versions_above(index, doubted).next()?.born();
+                        (doubted > sealed && first > cut[index]).then_some(first)
+                    };
+                    Some((
+                        index,
+                        withheld.map(Version::born).find(|&born| !is_erased(born)).or_else(successor)?,
+                    ))
                 });
                 drop(document);
                 let Some((index, born)) = stored else { continue };

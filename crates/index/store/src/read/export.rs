@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, Commits, DocKey, Index, PerIndex, PutStamp, View,
+    Commit, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, View,
     record::{Delete, Put},
 };
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
@@ -94,7 +94,8 @@ impl Store {
                 let commits = Commits::from_fn(|_| at);
                 let doubts =
                     document.doubts_above(&View { at: commits, seals: commits }, document.deleted(index, at));
-                stocked.doubts = doubts.map(|it| it.1.clone()).collect();
+                // The id in a doubt of 0.5.0 may be a sealed filing's.
+                stocked.doubts = doubts.map(|it| Doubt { id: None, ..it.1.clone() }).collect();
                 stocked.settled = document.settlements(at).iter().map(|it| it.1).collect();
             }
             if document.key == key && stocked != (Stocked { key, ..Stocked::default() }) {

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Commit, Commits, Index, SlotRange};
+use tidemark_core::{Commit, Commits, Doubt, Index, Revision, SlotRange};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::FindSealed;
+use tidemark_requests::{CountWithheld, FindSealed};
 use tidemark_segment::SectionWriter;
 use tidemark_store::{Erasing, Store, StoreConfig, Tier};
 use tidemark_vector::{Directive, Generation, Reach};
 
 use crate::{
-    history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, id, open, put, restart},
+    doubts::doubt,
+    history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, id, key, open, put, restart},
     queries::Search,
+    scenarios::loaded,
 };
 
 pub fn erase(store: &Store, cut: Commits) {
@@ -249,4 +251,41 @@ fn an_erasure_removes_an_expired_draft_that_has_no_tombstone_or_veil() {
 
     erase(&store, history.newest());
     assert_eq!(files_with(&disk, b"minorsname"), [""; 0]);
+}
+
+#[test]
+fn an_erasure_leaves_no_id_in_a_doubt_that_reaches_above_the_delete() {
+    let (mut history, disk, store) = loaded(3);
+    let doubt = Doubt::through(key(777), Revision(9), 1);
+    history.commit(Index::Keyword, [Op::Doubt(Doubt { id: Some("QZXJ".into()), ..doubt })]);
+    history.feed(&store);
+    compact(&store);
+    history.commit(Index::Keyword, [Op::Delete(777, 1)]);
+    let cut = history.newest();
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    assert_eq!(files_with(&disk, b"QZXJ").len(), 1);
+    erase(&store, cut);
+    assert_eq!(files_with(&disk, b"QZXJ").len(), 0);
+}
+
+#[test]
+fn a_withheld_draft_that_outlived_the_cut_counts_until_the_next_erasure() {
+    let (mut history, disk, store) = loaded(0);
+    history.commit_to_all([put(0, 1), put(1, 1)]);
+    history.commit(Index::Keyword, [doubt(0, 1), doubt(1, 1)]);
+    history.commit_to_all([put(0, 2)]);
+    let cut = history.newest();
+    history.commit_to_all([put(1, 2)]);
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    let store = restart(store, &disk);
+    history.feed(&store);
+    let counted = |cut| {
+        let request = CountWithheld { view: history.view(), cut, most_ids: 9 };
+        store.count_withheld(&request, &|| false).unwrap().ids
+    };
+    assert_eq!([counted(cut), counted(history.newest())], [vec![id(1)], vec![]]);
 }

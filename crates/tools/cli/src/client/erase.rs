@@ -66,6 +66,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let (mut ended_holds, mut shown) = (erasure.ended_holds.clone(), String::new());
     let (mut last_unblocked, mut most_withheld) = (Instant::now(), erasure.clone());
+    let awaited = erasure.number;
     while args.wait && !is_done(&erasure) {
         if erasure.phase == ErasurePhase::Finished && !erasure.doubted_holds.is_empty() {
             args.format.print(&Erasure { ended_holds, ..erasure }, describe)?;
@@ -98,14 +99,14 @@ pub async fn run(args: Args) -> Result<()> {
         }
         sleep(POLL).await;
         match client.erasure().await {
-            Ok(latest) if covers(&latest, &erasure) => erasure = latest,
+            Ok(latest) if covers(&latest, &erasure) => erasure = first_result(latest, awaited),
             Ok(_) => {
                 bail!("a forced recovery has lost erasure {}; run `tidemark erase` again", erasure.number)
             }
             Err(error) if error.is_transient() => progress = format!("The cluster does not answer: {error}"),
             Err(error) => return Err(error.into()),
         }
-        // A withheld row that is replaced meanwhile may stay in a file that has been cleaned, and is soon no longer counted.
+        // A shard of 0.6.0 soon stops counting a withheld row that was replaced meanwhile, though a file may keep it.
         if erasure.withheld > most_withheld.withheld {
             most_withheld = erasure.clone();
         }
@@ -144,6 +145,12 @@ fn covers(latest: &Erasure, awaited: &Erasure) -> bool {
         true => latest.began == awaited.began,
         false => latest.number > awaited.number,
     }
+}
+
+/// Frequent commands keep the latest erasure unfinished for ever, but the one before it may do.
+fn first_result(mut latest: Erasure, awaited: u64) -> Erasure {
+    let has_result = |it: &Erasure| it.number >= awaited && (is_done(it) || !it.doubted_holds.is_empty());
+    latest.previous.take().map(|it| *it).filter(has_result).unwrap_or(latest)
 }
 
 /// A partition that has fewer live shards than the log waits for. An erasure does not list a forgotten one.
@@ -193,7 +200,9 @@ fn holds_to_end(holds: &[Hold]) -> String {
 
 fn summary(erasure: &Erasure) -> String {
     let doing = match erasure.phase {
-        ErasurePhase::Deleting => "is finding what is sealed. It needs a ready replica of every partition",
+        ErasurePhase::Deleting => {
+            "is finding what is sealed, once any earlier one has finished. It needs a ready replica of every partition"
+        }
         ErasurePhase::Expiring => "is waiting for the commits that can read the content to expire",
         ErasurePhase::Cleaning => "is cleaning the nodes",
         ErasurePhase::Finished => "has finished",

@@ -680,3 +680,24 @@ async fn an_erasure_ends_after_both_replicas_have_moved_to_the_third_zone() {
         assert_eq!(traces(&cluster, &node), [""; 0], "{node}");
     }
 }
+
+#[test]
+fn an_erasure_finishes_however_often_the_next_is_asked_for() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        begin(&client).await;
+        let mut calls = 1;
+        while latest(&client).await.previous.is_none() {
+            assert!(calls < 20, "no erasure has finished");
+            sleep(seconds(10)).await;
+            calls += 1;
+            assert_eq!(begin(&client).await.number, calls);
+        }
+        assert!(calls > 2);
+        for node in [Role::Shard, Role::Log].into_iter().flat_map(|role| cluster.with_role(role)) {
+            assert_eq!(traces(&cluster, &node), [""; 0]);
+        }
+    });
+}

@@ -89,6 +89,7 @@ async fn erase(client: &Client) -> Vec<String> {
     begin_erasure(client).await;
     let erasure = until_erasure_is(client, ErasurePhase::Finished).await;
     assert_eq!(erasure.withheld, Some(erasure.withheld_ids.len() as u64));
+    assert_eq!(erasure.spared, erasure.withheld_ids, "0.5.0's clients look only at this");
     erasure.withheld_ids
 }
 
