@@ -398,3 +398,19 @@ fn a_statute_is_found_where_a_supplement_stands_before_its_title() {
     let cases = [("28 U.S.C. § 41", texts, "U. S. C., Supp. III, Title 29, § 41")];
     Level::L8.apply(|| assert_matches(&cases, false));
 }
+
+#[test]
+#[should_panic = "finds"]
+fn the_words_that_a_caption_has_in_parentheses_match_nothing_by_themselves() {
+    let cases =
+        [("Romer v. California (Two Judgments)", "Romer v. California", "Two judgments were entered")];
+    Level::L8.apply(|| assert_matches(&cases, false));
+}
+
+#[test]
+#[should_panic = "finds"]
+fn a_page_mark_is_no_volume() {
+    let cases =
+        [("384 U.S. 1", "See 384 U. S. 1", "In Stahl v. Ohio, 424 *384 U. S. 1 (1976), we upheld it")];
+    Level::L8.apply(|| assert_matches(&cases, false));
+}

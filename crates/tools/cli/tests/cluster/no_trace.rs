@@ -63,7 +63,10 @@ async fn holds(gateway: &Gateway) -> Vec<Value> {
 }
 
 async fn run(gateway: &Gateway, words: &[&str]) -> Result<String, String> {
-    outcome(Command::new(PROGRAM).args(words).env("TIDEMARK_URL", &gateway.url)).await
+    // A stored cluster has the same id in every run, so a lasting cache would have an earlier run's decisions.
+    let cache = tempfile::tempdir().unwrap();
+    let mut command = Command::new(PROGRAM);
+    outcome(command.args(words).env("TIDEMARK_URL", &gateway.url).env("TIDEMARK_CACHE", cache.path())).await
 }
 
 fn root(cluster: &mut Cluster) -> PathBuf {
