@@ -26,6 +26,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Seal rules are indexed by interval](rules-by-interval.md)
 - [Searches during a mass seal](mass-seals.md)
 - [Old tombstones leave the segments](cold-tombstones.md)
+- [Gaps for every cut](gaps-for-every-cut.md)
 
 ## Earlier designs of seals
 
@@ -47,6 +48,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 
 - [Walls](walls.md)
 - [Fair shares of search time](fair-shares.md)
+- [Take hidden rows out of the statistics by segment](uncounted-rows.md)
 
 ## Corrections and patches
 
@@ -55,6 +57,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [The leader keeps apart two puts whose order is in doubt](rivals-at-the-leader.md)
 - [The voters date a batch that has no stamp](dating-by-voters.md)
 - [Patches, and following the keyword index](patches-and-followers.md)
+- [One rule for stamps and outcomes](one-rule-for-stamps.md)
 
 ## Upgrades
 
@@ -62,6 +65,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Upgrades with no stop](upgrades-with-no-stop.md)
 - [Changing what Raft stores](raft-formats.md)
 - [Old filings move to new rules for words by themselves](resplitting.md)
+- [Opening level 8](level-8.md)
 
 ## Lost disks and voters
 
@@ -77,6 +81,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Damage under a mapping](damage-under-a-mapping.md)
 - [A lender that filled its disk, and a disk that hangs](lending-and-hung-disks.md)
 - [A shard's reserve, and shortages that pass](a-reserve-for-todays-seals.md)
+- [A no outweighs a yes](a-no-outweighs-a-yes.md)
 
 ## Reading legal text
 
@@ -97,6 +102,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Filters compare what values say](what-filters-mean.md)
 - [A filter alone, and zeros that mislead](filters-alone-and-false-zeros.md)
 - [The same documents left out, however the cluster is split](left-out-across-a-split.md)
+- [A check that fails closed](a-check-that-fails-closed.md)
 
 ## Import and models
 
@@ -228,6 +234,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Figures against 0.3.0 and Qdrant](figures-against-0.3.0.md)
 - [What the new seals, stamps and words cost](figures-of-81beebf.md)
 - [What the corrections of 0.5.0 cost](cost-of-0.5.0.md)
+- [The six flags of 0.6.0's long runs](six-flags.md)
 
 ## Ways of testing
 
@@ -254,6 +261,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Tests that changed with the new seals, the fence and the new words](changed-tests-of-0.6.0.md)
 - [Tests that 0.5.0 changed](changed-tests-of-0.5.0.md)
 - [Existing tests that changed](changed-tests.md)
+- [A second look at the console, the audit log and settling](second-look-at-the-console-and-audits.md)
 
 ## Suspicions
 

@@ -56,6 +56,15 @@ A write, seal or admin's call arrived after its sender had moved on, or was deci
 - [An import with no cache undid a correction when it was run again](unwritable-cache-undoes-correction.md)
 - [A batch that waited for its connection undid a correction](waiting-connection-undoes-correction.md)
 - [A Python writer and an import succeeded although their correction had lost](writer-confirms-a-lost-correction.md)
+- [A filing that moved behind a wall stayed readable](moved-filing-stays-readable.md)
+- [A patch replaced a change that had an older stamp, or was set back](patch-misses-a-change-of-its-field.md)
+- [A piped import undid a correction, and dropped lines in silence](piped-import-undoes-a-correction.md)
+- [A Python call that waited or read slowly undid a correction](python-call-takes-its-stamp-late.md)
+- [A batch that got 409 was saved afterwards, and saved patches were called unsaved](refused-batch-lands-later.md)
+- [A revoked key was answered if its body came slowly](revoked-key-answered-later.md)
+- [Running `seals settle` again released or destroyed a text that nobody saw](settle-again-takes-unseen-text.md)
+- [`import` and `encode` left a filing with the vectors of another text](vectors-of-another-text.md)
+- [A writer's watermark passed a correction that had lost to its draft](watermark-passes-a-correction-with-a-low-stamp.md)
 
 ## A seal by filter guessed which text it covered
 
@@ -126,6 +135,9 @@ Until 0.6.0 a rule deleted or veiled by what it could infer about drafts and his
 - [After a call to withhold, a put closed the cluster](withhold-closes-the-cluster.md)
 - [A call to withhold made every rule stop deleting](withhold-weakens-rules.md)
 - [A draft with `only_if_newer` passed its revision's second veil](yielding-draft-passes-second-veil.md)
+- [A rule that was lifted and released still withheld a later filing](lifted-rule-goes-on-withholding.md)
+- [A mistaken rule took public hits out of receipts for good](mistaken-rule-strips-receipts.md)
+- [A whole release of a rule failed for a filing that an admin had sealed](whole-release-named-what-nobody-can-settle.md)
 
 ## A backup, restore or audit log left something out
 
@@ -167,6 +179,14 @@ State that lived in one place was not carried to the next cluster, or was carrie
 - [What a restore copied from the old cluster escaped a later seal, or met a lifted rule](second-run-copies-too-early.md)
 - [A seal was confirmed while its audit event was only in memory](stalled-audit-log-loses-seal.md)
 - [Under lag, a call to withhold bound no backup](withhold-under-lag-binds-no-backup.md)
+- [A failed sync of the audit log confirmed its lines](failed-sync-counts-as-logged.md)
+- [A follower ended at its folder's first write error](follower-ends-at-first-disk-error.md)
+- [A follower saved no more seals once a mistaken recovery was undone](follower-stalls-after-undone-recovery.md)
+- [In a JSON log, the guide's search for a filing's readers found nobody](json-log-hides-who-read.md)
+- [The log of reads lacked the filings that facets and warnings quote](quoted-values-missing-from-audit.md)
+- [The log of reads lacked the filing of `like`, and one that a refusal named](reads-missing-from-audit.md)
+- [With no gateway running, a restore opened the cluster before a late rule was swept](restore-without-gateway-opens-unswept.md)
+- [A gateway's first event was joined to a torn line](torn-log-line-joins-next-run.md)
 
 ## Two histories were taken for one
 
@@ -224,6 +244,10 @@ After lost or old disks, a node, a client or a commit number from one history wa
 - [A sweep waited for a commit that a recovery had lost](sweep-waits-for-a-lost-commit.md)
 - [A shard that waited to be adopted did not close the cluster](waiting-stray-closes-nothing.md)
 - [After a forced recovery, watermarks hid lost batches](watermarks-hide-lost-batches.md)
+- [One old shard disk made a second cluster](old-shard-disk-second-cluster.md)
+- [`open` did not wait for a shard that had joined in the lost commits](open-ignores-unlisted-shard.md)
+- [A second loss had the writers deliver again from 1969](second-loss-says-1969.md)
+- [After a leader was cut off, `since` and `changes` disowned a commit that the last answer gave](since-refuses-own-commit.md)
 
 ## A time was trusted too far
 
@@ -257,6 +281,9 @@ Staleness or order rested on a clock, a watermark or an arrival time that did no
 - [An index that knew no writers counted as fresh while edits were lost](unknown-writers-losses-hidden.md)
 - [A waiver granted after a seal covers later revisions](waiver-after-far-seal.md)
 - [Three wrong clocks cost more than they had to](wrong-clocks-overstate.md)
+- [A new follower's lag counted as none](new-follower-hides-its-lag.md)
+- [A saved search said "0 new filings" while an index was a day behind](saved-search-hides-a-stalled-index.md)
+- [Staleness missed an edit that other indexes already had](staleness-misses-edit.md)
 
 ## A copy was counted that was not there
 
@@ -282,6 +309,11 @@ A node was called ready, or a copy safe, by a report that did not look at the di
 - [Restarting all log nodes together could leave a hole in every archive](restart-leaves-a-hole-in-the-archives.md)
 - [A useless copy of one partition stops another](useless-kept-copy-stops-partition.md)
 - [Losing one zone lost acknowledged puts](zone-holds-both-copies.md)
+- [`admin voters 5` first put three voters in one zone](five-voters-crowd-one-zone.md)
+- [No spare took over from a last replica whose disk hung](hung-last-replica.md)
+- [The last gateway said that it was safe to stop](last-gateway-safe-to-stop.md)
+- [A split or a drain left a partition in one zone](split-leaves-one-zone.md)
+- [The status named no shortfall when one zone had most of the voters](status-misses-crowded-voters.md)
 
 ## A split met another change
 
@@ -298,6 +330,7 @@ The map and the shards disagreed about a split after a cancel, a loss or an upgr
 - [A forced recovery brought back a cancelled split](recovery-resumes-cancelled-split.md)
 - [After a forced recovery, a retiring parent could not fill an empty child](retiring-parent-offers-no-basis.md)
 - [A split stayed in `retiring` when a child lost a shard and the leader changed](split-stays-in-retiring.md)
+- [One trailing replica stalled a split for good](trailing-child-stalls-split.md)
 
 ## Making room needed room
 
@@ -319,6 +352,8 @@ A full disk or table stopped the very work that would have freed it. See [the re
 - [A trade on a filling disk deleted a needed copy](trade-on-a-full-disk.md)
 - [A log that was full during a handover stayed full](unordered-batch-keeps-the-log-full.md)
 - [Puts were refused while two thirds of a shard's disk were free](waiting-vectors-count-thrice.md)
+- [While the shards' disks were full, a new shard could not join](full-disks-keep-shard-out.md)
+- [One shard's full disk stopped every erasure from finishing](full-shard-blocks-erasure.md)
 
 ## Work, memory or input had no bound
 
@@ -348,6 +383,18 @@ Something that a client controls could grow without limit, ignored its deadline,
 - [A text that made the splitter panic would have stopped its partition for good](splitter-panic-stops-a-partition.md)
 - [A stalled reader of its log hung the whole gateway](stalled-log-hangs-gateway.md)
 - [The filters of tombstones grew in memory for ever](tombstone-filters-grow-for-ever.md)
+- [A bulk delete stopped all searches until long after it ended](bulk-delete-stops-searches.md)
+- [Listing changes took the square of their number](changes-are-quadratic.md)
+- [One check took gigabytes of a gateway's memory](check-multiplies-quotations.md)
+- [Corrected filings stalled all searches while an older hold lasted](corrections-under-a-hold-stall-searches.md)
+- [A hold that was placed during lag made its searches scan every filing](hold-placed-in-lag-scans-the-table.md)
+- [One key's snippets of long filings got another key refused](long-snippets-are-not-shared.md)
+- [With a token for each analyst, overload halved the answers](many-callers-defeat-shedding.md)
+- [Making rules one after another stopped all keyword puts](new-rules-starve-keyword-puts.md)
+- [Acknowledged batches of new words aborted a shard at every start](new-words-abort-shard-for-good.md)
+- [Redactions that one fleet had yet to deliver stalled all searches](redactions-under-lag-stall-searches.md)
+- [A warning about a filter visited every filing](warning-scans-every-filing.md)
+- [Withheld filings with no vectors stalled all searches](withheld-without-vectors-stall-searches.md)
 
 ## A wait did not allow for slowness
 
@@ -378,6 +425,13 @@ A fixed timeout, or a retry that began again from nothing, never succeeded under
 - [A sweep hid nothing while the keyword index lagged](sweep-never-ends-under-lag.md)
 - [Later revisions starved a sweep](sweep-starved-by-later-revisions.md)
 - [An unfinished erasure stops the last replica](unfinished-erasure-stops-last-replica.md)
+- [A busy partition dropped a replica that it needed](busy-partition-drops-a-needed-replica.md)
+- [One cut link between two voters stopped every erasure](cut-voter-blocks-erasure.md)
+- [Each election put off the replacing of dead nodes](elections-put-off-repairs.md)
+- [A shard whose disk hung during a copy stopped every erasure](hung-borrower-blocks-erasure.md)
+- [A leader that could not reach the shards confirmed no write](leader-cut-from-shards.md)
+- [Moved shards and an emptied voter waited for each other](moved-shards-and-emptied-voter.md)
+- [Under a steady lag of 7 s, nothing could be settled or exported](settling-never-ends-under-lag.md)
 
 ## Erasure missed a place
 
@@ -492,6 +546,8 @@ A cell or column had two readings, and import chose one. It is now [exact, or re
 - [A picked docket was changed or dropped, so a seal missed it](picked-docket-escapes-seal.md)
 - [Import stored a spreadsheet's date as a number under a neutral name](renamed-date-is-unchecked.md)
 - [A Delta table's files brought back its deleted rows](table-files-show-deleted-rows.md)
+- [A folder's column was lost above a plain folder](folder-column-above-a-plain-folder.md)
+- [`patch` stored names and values otherwise than import](patch-has-its-own-parser.md)
 
 ## Import guessed at how a page looks
 
@@ -513,6 +569,21 @@ Markup joined or split words, or hid text that import then stored. See [harmless
 - [Import made a parallel reporter's page look like the opinion's own](parallel-page-loses-its-star.md)
 - [Import kept tags as words, and dropped remarks as tags](tags-and-prose-confused.md)
 - [Import stored white text after a coloured row](white-text-after-a-row.md)
+- [Import stored more kinds of hidden text](import-stored-more-hidden-text.md)
+- [Readable words of a scan were dropped](ocr-words-in-plain-sight-dropped.md)
+- [OCR words under a box in the scan were stored](ocr-words-under-a-box-in-the-scan.md)
+- [A PDF form was stored blank, or with its old values](pdf-form-values-dropped-or-stale.md)
+- [A PDF table lost its rows' numbers](pdf-row-numbers-dropped.md)
+- [A spaced heading was stored letter by letter](pdf-spaced-letters-split-words.md)
+- [A PDF table's dates left their rows](pdf-table-read-by-columns.md)
+- [Letters that a font does not name were stored as garbage](pdf-unnamed-letters-stored.md)
+- [A scanned page was lost with no warning](scanned-page-lost-under-a-stamp.md)
+- [Two layers of OCR were stored as scraps](two-ocr-layers-made-scraps.md)
+- [A Word file's footnotes got the wrong numbers](word-footnotes-misnumbered.md)
+- [A Word form lost its ruling](word-form-fields-dropped.md)
+- [Word's numbered headings were dropped or changed](word-numbered-headings-lost.md)
+- [Raised digits changed a Word file's numbers](word-raised-digits-joined.md)
+- [Footnotes' calls in XML broke phrases](xml-calls-broke-phrases.md)
 
 ## Equal values were spelled differently
 
@@ -562,6 +633,9 @@ A sign, name, citation or page mark was read by its neighbours alone. See [the g
 - [`traffic citation: probable cause` was refused](traffic-citation-is-refused.md)
 - [Brackets, spaced initials and the ʻokina hid words](words-in-pieces.md)
 - [A passage got a cited work's page, or the last page for a footnote](wrong-pin-cites.md)
+- [A counted name found nothing if a party began with `Corporation`](counted-name-finds-nothing.md)
+- [A counted case name matched thousands of unrelated filings](counted-name-spills-words.md)
+- [A statute was missed where a supplement stood before its title](supplement-before-title-missed.md)
 
 ## A search stopped early, or mixed two views
 
@@ -614,6 +688,73 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A writer saved one filing with another's vector](python-writer-keeps-buffers.md)
 - [A writer slowed for good, or never gave up](python-writer-shrinks-or-spins.md)
 - [`tidemark receipt` stated a wider search than was run](receipt-drops-a-condition.md)
+- [A read was older than the `changes` or the receipt before it](changes-leave-the-session-behind.md)
+- [Ctrl-C could leave a Python client hanging for ever](ctrl-c-locks-a-python-client.md)
+- [`mcp` never answered some calls, and rounded long numbers](mcp-drops-calls-and-rounds-numbers.md)
+
+## A check took what it had not read for a match
+
+- [A changed word in a running head passed](check-drops-changed-running-head.md)
+- [A check faulted a case whose opinions are separate filings](check-faults-separate-opinions.md)
+- [An invented later history was found as another case](check-finds-any-later-history.md)
+- [A quotation that hid a negation was found](check-finds-hidden-negation.md)
+- [A quotation with `[may]` for `must` was found](check-finds-may-for-must.md)
+- [Another case's citation passed as a parallel one](check-finds-other-cases-parallel.md)
+- [A case was found under another party's name](check-finds-other-party.md)
+- [A quotation in square brackets went to the next case](check-gives-bracketed-quotation-to-next-case.md)
+- [A footnote's `Id.` went to the brief's last case](check-gives-notes-id-to-last-case.md)
+- [`Id.` after a cite of the record was taken for a case](check-gives-records-id-to-case.md)
+- [`$50` was found in a case that says `$.50`](check-ignores-decimal-point.md)
+- [A changed fraction, currency or comparison was found](check-ignores-signs.md)
+- [A wrapped quotation's last word joined the next name](check-joins-quotation-to-name.md)
+- [Parallel citations of two decisions both passed](check-joins-two-decisions.md)
+- [An ellipsis joined two judges' opinions](check-joins-two-opinions.md)
+- [A table of authorities yielded cases that were not found](check-makes-cases-of-table.md)
+- [An invented case with a docket number was left out](check-omits-unreported-case.md)
+- [A false block quotation passed a check](check-passes-false-block.md)
+- [The command printed a partial dissent as it printed the Court](check-prints-partial-dissent-as-court.md)
+- [A PDF draft's footnote was read as part of the text](check-reads-footnote-into-text.md)
+- [A Markdown link's address was read as words](check-reads-link-address.md)
+- [A citation vanished before a note's call, or as a link](check-skips-citation-before-bracket.md)
+- [A division's number hid an invented citation](check-skips-citation-with-division.md)
+- [A name apart from its citation was never tested](check-skips-distant-name.md)
+- [A quotation in doubled single marks was not seen](check-skips-doubled-marks.md)
+- [A page after the year, or after a bare name, was not read](check-skips-late-page.md)
+- [A real citation passed under `Matter of Doe` or `Doe v Roe`](check-skips-other-name-forms.md)
+- [A wrong year or page passed in several common forms](check-skips-year-or-page.md)
+- [A short name in marks was tested as a quotation](check-tests-short-name-as-quotation.md)
+- [A footer of four lines broke each page's last sentence](long-footer-breaks-page.md)
+
+## A hidden filing showed by a side door
+
+- [A colleague's check told a walled reader which citations were walled](check-receipt-tells-walled-citations.md)
+- [An encoder's key could list withheld filings](encoder-key-reads-withheld-fields.md)
+- [A receipt of `like` or `cites` described a sealed filing](like-receipt-describes-sealed-filing.md)
+- [Scores gave the words of a withheld or walled filing](scores-give-hidden-words.md)
+- [An RSA key with a leading zero verified nothing](signing-key-with-leading-zero.md)
+- [A sorted cursor held a hit's value in clear](sorted-cursor-shows-value.md)
+- [A token with no filter saw everything](token-without-filter-sees-everything.md)
+- [A wall around `M-7` showed `m-7`](wall-shows-other-spellings.md)
+- [A walled draft's vectors gave its text](walled-drafts-vectors.md)
+
+## The console kept or showed the wrong thing
+
+- [Back lost the place in a filing or a draft](console-back-lost-the-place.md)
+- [Back replaced a corrected draft](console-back-replaced-corrected-draft.md)
+- [Without the Navigation API, Back still showed the last person's draft](console-back-showed-a-draft-in-older-browsers.md)
+- [A citation took its neighbour's name](console-citation-took-its-neighbours-name.md)
+- [Cite changed the author's own brackets, stars and inches](console-cite-changed-the-authors-signs.md)
+- [Cite copied a dissent as the Court's words](console-cite-gave-dissent-as-court.md)
+- [Old dashes showed as boxes, and Cite copied footnotes' calls](console-dashes-were-boxes.md)
+- [After a check, every filing opened blank](console-dialog-blank-after-a-check.md)
+- [On a phone the header covered the findings' buttons](console-header-covered-buttons.md)
+- [The next person could go Back to the last one's draft](console-history-outlived-sign-out.md)
+- [A new key kept the last person's page](console-new-key-kept-the-page.md)
+- [Nobody could sign out of the console once her key had expired](console-no-sign-out-after-expiry.md)
+- [A reload lost a draft whose link to findings had been followed](console-reload-lost-a-linked-draft.md)
+- [A seal cleared a draft's faults](console-seal-cleared-a-drafts-faults.md)
+- [The sign-in form came late, and its refusal stayed](console-sign-in-said-untrue-things.md)
+- [An untested page was green](console-untested-page-was-green.md)
 
 ## A test or a document was wrong
 
