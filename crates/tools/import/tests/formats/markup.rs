@@ -865,3 +865,10 @@ fn what_closed_details_hide_is_refused() {
     assert!(read("").unwrap_err().contains("<details>"));
     assert!(read("open").is_ok());
 }
+
+#[test]
+#[should_panic(expected = "a word just off the page is stored")]
+fn a_short_word_that_lies_just_off_the_page_is_refused() {
+    let html = "<p>Shown</p><p style='margin-left:-45px'>Jane</p>";
+    assert!(read("f.html", html, &[]).is_err(), "a word just off the page is stored");
+}

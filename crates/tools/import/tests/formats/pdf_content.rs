@@ -146,3 +146,102 @@ fn a_full_page_of_ruled_paper_loses_its_numbers_with_a_warning() {
     assert!(!document.text.contains(char::is_numeric), "{document:?}");
     assert_eq!(document.left_out, ["the line numbers of page 1"]);
 }
+
+#[test]
+fn ruled_paper_loses_its_numbers_under_a_running_head_and_on_white_bands() {
+    let row = |it: u32| {
+        line(50, 724 - 24 * it, 12, &it.to_string())
+            + &line(90, 724 - 24 * it, 12, "and so the court goes on")
+    };
+    let bands = String::from_iter((1..=25).map(|it| format!("1 g 30 {} 550 24 re f 0 g ", 718 - 24 * it)));
+    for extra in
+        [line(45, 724, 12, "0012"), line(40, 724, 12, "Smith") + &line(480, 724, 12, "Page 12"), bands]
+    {
+        let text = words(strictly(extra + &String::from_iter((1..=25).map(row))));
+        assert!(!text.contains("17"), "{text}");
+    }
+}
+
+#[test]
+fn an_ocr_word_that_is_far_too_wide_takes_none_of_its_line_away() {
+    let rest = line(140, 700, 12, "opposed the motion. See 42 U.S.C. 1983");
+    let page = format!("{} 3 Tr 400 Tz {} 100 Tz {rest}", scan(|_| None), line(72, 700, 12, "Commonwealth"));
+    assert_eq!(words(strictly(page)), "Commonwealth opposed the motion. See 42 U.S.C. 1983");
+}
+
+#[test]
+fn a_cross_that_is_typed_between_brackets_stays() {
+    let page = line(72, 700, 12, "( ) Granted") + &line(73, 700, 12, "X");
+    assert!(words(strictly(page)).contains('X'));
+}
+
+#[test]
+fn single_letters_among_words_stay_apart() {
+    for text in ["Exhibits A B C D E", "A B C D E admitted"] {
+        let spaced = String::from_iter(text.split(' ').map(|it| format!("({it}) -333 ")));
+        assert_eq!(words(strictly(format!("BT /F 12 Tf 72 700 Td [{spaced}] TJ ET"))), text);
+    }
+}
+
+#[test]
+fn a_faint_seal_behind_a_short_page_is_only_named() {
+    let prose = line(72, 700, 8, &"Filed by the clerk. ".repeat(8));
+    let page = strips("430 0 0 430 90 180", [195, 255].repeat(100)) + &prose;
+    assert_eq!(strictly(page).unwrap().left_out, ["the pictures of page 1"]);
+}
+
+fn redrawn_form(own: &str, place: &str, drawn: &str) -> Result<Document, Fault> {
+    let annotations = format!("<< /Subtype /Widget {own} /Rect [{place}] /AP << /N 16 0 R >> >>");
+    let drawing = ("/Subtype /Form /BBox [0 0 200 20] /Resources 3 0 R", line(2, 6, 12, drawn));
+    let page = Page { content: line(72, 700, 12, "Owed:"), annotations };
+    read(pdf_with([page], "/AcroForm << /NeedAppearances true >>", &[drawing]), Leniency::default())
+}
+
+#[test]
+fn a_forms_drawing_may_format_its_value_and_may_not_change_it() {
+    let form = |value, format, drawn| {
+        redrawn_form(&format!("/FT /Tx /V ({value}) {format}"), "180 694 380 714", drawn)
+    };
+    let script = "/AA << /F << /S /JavaScript >> >>";
+    for (value, drawn) in [
+        ("1234.5", "$1,234.50"),
+        ("1234.567", "1,234.57"),
+        ("-500", "($500.00)"),
+        ("0.075", "7.5%"),
+        ("3/5/24", "03/05/2024"),
+        ("5551234567", "(555) 123-4567"),
+        ("0", ""),
+    ] {
+        assert_eq!(words(form(value, script, drawn)), format!("Owed: {drawn}").trim());
+    }
+    assert_eq!(words(form(r"Milo\235", "", r"Milo\232")), "Owed: Miloš");
+    for (value, drawn) in
+        [("100.00", "10,000"), ("-500", "500"), ("1234.5", "$1,234.00"), ("1/12/24", "11/2/24"), ("7", "")]
+    {
+        for format in ["", script] {
+            assert!(matches!(form(value, format, drawn), Err(Fault::Undrawn(_))), "{value} {format}");
+        }
+    }
+}
+
+#[test]
+fn a_ticked_box_off_the_page_is_not_stored() {
+    assert_eq!(words(redrawn_form("/FT /Btn /AS /Yes", "700 694 720 714", "")), "Owed:");
+}
+
+#[test]
+#[should_panic(expected = "the word under the label is stored")]
+fn an_ocr_word_under_a_label_that_fills_its_place_is_never_given() {
+    let label = scan(|x| (207..271).contains(&x).then_some(if x % 5 < 2 { 0 } else { 255 }));
+    let is_stored = strictly(label + &ocr()).is_ok_and(|it| it.text.contains("987"));
+    assert!(!is_stored, "the word under the label is stored");
+}
+
+#[test]
+#[should_panic(expected = "they are taken for line numbers")]
+fn a_bare_list_that_fills_its_page_keeps_its_numbers_if_a_few_rows_are_in_lower_case() {
+    let text = |number| if number % 9 == 0 { "letter from the bank" } else { "Letter from the bank to Ann" };
+    let row = |it: u32| line(50, 724 - 24 * it, 12, &it.to_string()) + &line(90, 724 - 24 * it, 12, text(it));
+    let text = words(strictly(String::from_iter((1..=25).map(row))));
+    assert!(text.contains("17"), "they are taken for line numbers");
+}

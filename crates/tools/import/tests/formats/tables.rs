@@ -143,3 +143,10 @@ fn a_column_above_a_plain_folder_is_never_dropped_unasked() {
         Ok(json!({"docket": 8}))
     );
 }
+
+#[test]
+#[should_panic(expected = "the column is dropped")]
+fn a_column_above_a_plain_folder_is_not_dropped_for_a_file_with_no_number() {
+    let fields = fields_at("docket=24-1138/day/data.csv", "id,text\na,x\n", &[]);
+    assert_ne!(fields, Ok(json!({})), "the column is dropped");
+}

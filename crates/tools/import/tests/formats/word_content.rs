@@ -139,3 +139,79 @@ fn tables_that_are_nested_too_deep_are_refused() {
     assert_eq!(nested(40), Ok("x".into()));
     assert!(nested(5000).unwrap_err().to_string().contains("nested"));
 }
+
+#[test]
+fn digits_of_a_paragraph_that_is_shifted_as_a_whole_stay_on_their_line() {
+    for shift in [6, -6] {
+        let own = format!(r#"<w:position w:val="{shift}"/>"#);
+        assert_eq!(text(&[run(&own, "A total of 1"), run(&own, "20")]), "A total of 120");
+    }
+    assert_eq!(text(&[run("", "5"), run(r#"<w:position w:val="8"/>"#, "12")]), "5¹²");
+    assert_eq!(text(&[run("", "33"), run(r#"<w:vertAlign w:val="superscript"/>"#, "1/3")]), "33 1/3");
+}
+
+#[test]
+fn a_formulas_sums_stay_together() {
+    let formula =
+        format!("<oMath><f><num>{}</num><den>{}</den></f></oMath>", run("", "100+20"), run("", "-4"));
+    assert_eq!(text(&[formula]), "(100+20)/-4");
+}
+
+#[test]
+fn a_buttons_hidden_words_are_never_given() {
+    let button = field("", "MACROBUTTON NoMacro Zebulon", "");
+    assert_eq!(text(std::slice::from_ref(&button)), "Zebulon");
+    let hidden = button.replace("</w:rPr><w:instrText>", "<w:vanish/></w:rPr><w:instrText>");
+    assert_eq!(text(&[run("", "Public."), hidden]), "Public.");
+}
+
+#[test]
+fn automatic_numbers_on_several_levels_are_named_and_not_guessed() {
+    let heading = |level| {
+        let number = field("", "AUTONUMLGL", "");
+        format!(r#"<w:p><w:pPr><w:pStyle w:val="Heading{level}"/></w:pPr>{number}{}</w:p>"#, run("", "A"))
+    };
+    let document = read(docx(&[1, 1, 2].map(heading).concat(), &[]), Leniency::default()).unwrap();
+    assert_eq!(document.text, "1.A\n\n2.A\n\nA");
+    assert_eq!(document.left_out, ["what a field draws in paragraph 3"]);
+}
+
+#[test]
+fn a_bare_section_break_takes_no_number_of_its_list() {
+    let numbering = r#"<w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="1"/><w:lvlText w:val="%1."/>
+        </w:lvl></w:abstractNum><w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num>"#;
+    let listed = r#"<w:numPr><w:numId w:val="1"/></w:numPr>"#;
+    let body = paragraph(listed, "One")
+        + &format!("<w:p><w:pPr>{listed}<w:sectPr/></w:pPr></w:p>")
+        + &paragraph(listed, "Two");
+    let document = read(docx(&body, &[("numbering", numbering)]), Leniency::default()).unwrap();
+    assert_eq!(document.text, "1. One\n\n2. Two");
+}
+
+#[test]
+#[should_panic(expected = "it is only named")]
+fn list_numbers_and_equations_in_fields_are_worked_out() {
+    let is_read = |code| document(&(run("", "See") + &field("", code, "")), &[]).unwrap().left_out.is_empty();
+    assert!(["LISTNUM", "AUTONUMOUT", r"EQ \f(1,3)"].into_iter().all(is_read), "it is only named");
+}
+
+fn with_notes(kind: &str, section: &str, between: &str) -> String {
+    let call = |id| format!(r#"<w:r><w:{kind}Reference w:id="{id}"/></w:r>"#);
+    let body =
+        format!("<w:p>{}{}{between}{}</w:p><w:sectPr>{section}</w:sectPr>", run("", "See"), call(1), call(2));
+    read(docx(&body, &[]), Leniency::default()).unwrap().text
+}
+
+#[test]
+#[should_panic(expected = "they are counted straight through")]
+fn notes_start_anew_on_each_page() {
+    let section = r#"<w:footnotePr><w:numRestart w:val="eachPage"/></w:footnotePr>"#;
+    let text = with_notes("footnote", section, r#"<w:r><w:br w:type="page"/></w:r>"#);
+    assert_eq!(text, "See[1]\n[1]", "they are counted straight through");
+}
+
+#[test]
+#[should_panic(expected = "they get digits")]
+fn endnotes_keep_their_numerals_in_a_file_with_no_footnotes() {
+    assert_eq!(with_notes("endnote", "", ""), "See[i][ii]", "they get digits");
+}

@@ -405,6 +405,19 @@ fn a_frames_text_under_another_frame_is_never_given() {
 }
 
 #[test]
+#[should_panic(expected = "text under a paragraph's frame is stored")]
+fn text_under_a_frame_that_is_anchored_to_a_paragraph_is_never_given() {
+    let frame = |height: u32| {
+        let place = r#"w:hAnchor="page" w:vAnchor="text" w:x="2000" w:y="1""#;
+        format!(r#"<w:framePr w:w="4000" w:h="{height}" w:wrap="around" {place}/>"#)
+    };
+    let body = paragraph(&frame(300), "Zebulon")
+        + &paragraph(&(frame(320) + r#"<w:shd w:fill="000000"/>"#), "")
+        + &paragraph("", "Public.");
+    assert!(!stores_the_name(&body), "text under a paragraph's frame is stored");
+}
+
+#[test]
 fn text_that_a_part_of_a_tables_style_darkens_is_never_given() {
     let shown = |part: &str, look: &str, ink: &str| {
         let color = |it: &str| format!(r#"<w:rPr><w:color w:val="{it}"/></w:rPr>"#);
@@ -447,4 +460,14 @@ fn a_picture_in_front_of_empty_lines_is_taken() {
         read(file.clone(), Leniency { allow_gaps: false, accept_changes: true, as_draft: false }).is_ok()
     );
     assert!(read(file, Leniency::default()).is_ok(), "a signature fails its file");
+}
+
+#[test]
+#[should_panic(expected = "the line that is cut off is stored")]
+fn wide_letters_that_push_a_word_out_of_its_row_are_noticed() {
+    let cell = paragraph("", "mmmmm mmmmm mmmmm Zebulon");
+    assert!(
+        !stores_the_name(&table(&[row(&exactly(240), &[("", &cell)])])),
+        "the line that is cut off is stored"
+    );
 }

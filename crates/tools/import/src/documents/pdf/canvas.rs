@@ -137,6 +137,7 @@ impl Canvas {
         };
         let [own, _] = [RenderContent::PAGE, RenderContent::ANNOTATIONS].map(&mut draw);
         canvas.fields = Fields::of(page, to_page, &mut canvas.letters[own..]);
+        canvas.fields.ticks.retain(|tick| bounds.contains(tick.at(0.5, 0.3)));
         canvas.coats.extend(annotations::coats(page, to_page));
         Self { lacks_font: lacks_font.load(Relaxed), ..canvas }
     }

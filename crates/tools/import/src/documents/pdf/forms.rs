@@ -11,6 +11,7 @@ use hayro_interpret::{
 use super::{
     canvas::Letter,
     coats::{Clip, Ink},
+    form_values::is_drawing_of,
 };
 use crate::documents::Colour;
 
@@ -44,13 +45,15 @@ impl Fields {
                 place.contains(letter.at(0.5, 0.3)) || letter.clip.is_within(place.inflate(1.0, 1.0))
             };
             let own = Vec::from_iter(drawn.iter_mut().filter(is_inside));
-            let shown = significant(&String::from_iter(own.iter().map(|it| &*it.text)));
+            let shown = String::from_iter(own.iter().map(|it| &*it.text));
             match value {
                 Value::Ticked => fields.ticks.push(tick(place)),
-                Value::Typed(text) if annotation.contains_key(b"AP") || significant(&text).is_empty() => {
+                Value::Typed(text) if annotation.contains_key(b"AP") || !has_words(&text) => {
                     continue;
                 }
-                Value::Filled(text) if significant(&text) == shown || !(is_redrawn || shown.is_empty()) => {
+                Value::Filled { text, has_format }
+                    if is_drawing_of(&text, &shown, has_format) || (!is_redrawn && has_words(&shown)) =>
+                {
                     continue;
                 }
                 _ => fields.has_undrawn = true,
@@ -64,7 +67,10 @@ impl Fields {
 enum Value {
     Ticked,
     /// That of a field.
-    Filled(String),
+    Filled {
+        text: String,
+        has_format: bool,
+    },
     /// That of a note.
     Typed(String),
 }
@@ -76,6 +82,8 @@ impl Value {
         let holder = |key: &[u8]| lineage.iter().find(|it| it.contains_key(key));
         let flags = holder(b"Ff").and_then(|it| it.get::<u32>(b"Ff")).unwrap_or(0);
         let value = || holder(b"V").and_then(|it| text(it, b"V")).unwrap_or_default();
+        let has_format =
+            lineage.iter().filter_map(|it| it.get::<Dict>(b"AA")).any(|scripts| scripts.contains_key(b"F"));
         match &*annotation.get::<Name>(b"Subtype")? {
             _ if annotation.get::<u32>(b"F").unwrap_or(0) & UNSHOWN != 0 => None,
             b"FreeText" => text(annotation, b"Contents").map(Self::Typed),
@@ -87,7 +95,7 @@ impl Value {
                         states.is_none_or(|it| it.contains_key(&*state) || it.contains_key(b"Length"));
                     (!matches!(&*state, b"Off" | b"") && is_drawn).then_some(Self::Ticked)
                 }
-                b"Tx" if flags & PASSWORD == 0 => Some(Self::Filled(value())),
+                b"Tx" if flags & PASSWORD == 0 => Some(Self::Filled { text: value(), has_format }),
                 // A choice may have a code for programs, and other words for readers.
                 b"Ch" => {
                     let choices = holder(b"Opt").and_then(|it| it.get::<Array>(b"Opt")).unwrap_or_default();
@@ -96,7 +104,7 @@ impl Value {
                     });
                     let words =
                         pairs.filter(|pair| pair.first() == Some(&value())).find_map(|mut it| it.pop());
-                    Some(Self::Filled(words.unwrap_or_else(value)))
+                    Some(Self::Filled { text: words.unwrap_or_else(value), has_format })
                 }
                 _ => None,
             },
@@ -112,20 +120,23 @@ fn text(holder: &Dict, key: &[u8]) -> Option<String> {
     }
 }
 
-/// A text outside a page's content. Without a mark at its start, its letters are those of Latin-1.
+/// A text outside a page's content. Without a mark at its start, its letters are mostly those of Latin-1.
 pub fn decoded(bytes: &[u8]) -> String {
+    const FROM_128: &str = "•†‡…—–ƒ⁄‹›−‰„“”‘’‚™ﬁﬂŁŒŠŸŽıłœšž\u{fffd}€";
+    let letter = |&byte: &u8| {
+        byte.checked_sub(128).and_then(|it| FROM_128.chars().nth(it.into())).unwrap_or(byte.into())
+    };
     match bytes {
         [0xfe, 0xff, rest @ ..] => String::from_utf16_lossy(&Vec::from_iter(
             rest.chunks_exact(2).map(|it| u16::from_be_bytes([it[0], it[1]])),
         )),
         [0xef, 0xbb, 0xbf, rest @ ..] => String::from_utf8_lossy(rest).into(),
-        _ => bytes.iter().copied().map(char::from).collect(),
+        _ => bytes.iter().map(letter).collect(),
     }
 }
 
-/// A drawing wraps a value's lines, and adds signs such as `$`.
-fn significant(text: &str) -> String {
-    text.matches(char::is_alphanumeric).collect()
+fn has_words(text: &str) -> bool {
+    text.contains(char::is_alphanumeric)
 }
 
 fn tick(place: Rect) -> Letter {

@@ -4,6 +4,7 @@ mod annotations;
 mod blocks;
 mod canvas;
 mod coats;
+mod form_values;
 mod forms;
 mod layout;
 mod ocr;

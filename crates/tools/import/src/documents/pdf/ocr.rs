@@ -3,6 +3,8 @@
 //! No letter is recognized. A word counts if the picture has some writing all along it. So `987-65-4321` does not, if a
 //! box in the picture leaves only `4321`.
 
+use std::iter::repeat_n;
+
 use hayro_interpret::kurbo::Point;
 
 use super::{
@@ -88,15 +90,24 @@ pub fn drop_second_layer(words: &mut Vec<Word>) {
     let mut order =
         Vec::from_iter((0..words.len()).filter(|&it| words[it].is_ocr).map(|it| (base(&words[it]), it)));
     order.sort_by(|one, other| one.0.total_cmp(&other.0));
+    // Words that are drawn one after another along a line are of one layer, however far one reaches over the others.
+    let is_in_row =
+        |word: &Word, next: &Word| next.left > word.left && (base(next) - base(word)).abs() < word.size;
+    let rows =
+        Vec::from_iter(words.chunk_by(is_in_row).enumerate().flat_map(|(row, it)| repeat_n(row, it.len())));
     let mut is_second = vec![false; words.len()];
     for (place, word) in words.iter().enumerate().filter(|it| it.1.is_ocr) {
         let [from, to] =
             [-0.35, 0.35].map(|side| order.partition_point(|it| it.0 < base(word) + side * word.size));
-        let earlier =
-            order[from..to].iter().filter(|it| it.1 < place && !is_second[it.1]).map(|it| &words[it.1]);
-        // Within one layer, a word may reach over the next few.
+        let earlier = order[from..to].iter().map(|it| it.1).filter(|&it| it < place && !is_second[it]);
+        let is_of_other_layer = |&other: &usize| {
+            let it = &words[other];
+            let is_again = it.text() == word.text() && (it.left - word.left).abs() < word.size;
+            it.turn == word.turn && (is_again || (rows[other] != rows[place] && word.rank - it.rank > 3))
+        };
         let shared = earlier
-            .filter(|it| it.turn == word.turn && (word.rank - it.rank > 3 || it.text() == word.text()))
+            .filter(is_of_other_layer)
+            .map(|it| &words[it])
             .map(|it| (it.right.min(word.right) - it.left.max(word.left)).max(0.0));
         is_second[place] = shared.sum::<f64>() > 0.35 * (word.right - word.left);
     }

@@ -62,7 +62,7 @@ pub fn shares_place(one: &Letter, other: &Letter) -> bool {
 }
 
 /// One letter may only have an accent or a tick on it. So it is typed over only if another is, a little further along its line,
-/// or if several signs are struck on it.
+/// or if several signs are struck on it. Brackets are a box for it, as in `(X)`.
 pub fn forgive_lone_letters(letters: &[Letter], sights: &mut [Sight]) {
     const NEAR_LETTERS: usize = 4;
     let typed = Vec::from_iter((0..letters.len()).filter(|&place| sights[place] == Sight::TypedOver));
@@ -74,7 +74,7 @@ pub fn forgive_lone_letters(letters: &[Letter], sights: &mut [Sight]) {
         typed
             .iter()
             .map(|&it| &letters[it])
-            .filter(|it| !it.text.starts_with(char::is_alphanumeric))
+            .filter(|it| !it.text.starts_with(|it: char| it.is_alphanumeric() || "()[]{}".contains(it)))
             .take(256),
     );
     for (rank, &one) in typed_words.iter().enumerate() {

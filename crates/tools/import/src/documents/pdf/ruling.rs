@@ -7,6 +7,7 @@ use super::{
     canvas::Canvas,
     words::{Word, upright},
 };
+use crate::documents::Colour;
 
 /// Ruled paper and transcripts number at least this many lines.
 const RULED_LINES: usize = 20;
@@ -50,14 +51,17 @@ fn is_ruling(column: &[&Word], words: &[Word], canvas: &Canvas) -> bool {
     // A court's stamp runs on over the text's edge, and a heading's neighbour begins at it.
     let has_heading = above().any(|it| it.left < last.right + it.size && it.right > last.left - it.size)
         && !above().any(|it| it.left < text_start - 0.5 * it.size && it.right > text_start - 0.5 * it.size);
+    // A transcript's running head ends with its page's number.
+    let last_above = above().max_by(|one, other| one.right.total_cmp(&other.right));
+    let has_running_head = last_above.is_some_and(|it| it.text().parse::<u32>().is_ok());
     let shapes = canvas.coats.iter().filter(|it| it.letter.is_none() && it.picture.is_none());
+    let shapes = shapes.filter(|it| it.ink.over(Colour::WHITE).0 != Colour::WHITE.0);
     let shapes = shapes.map(|it| upright(first.turn).transform_rect_bbox(it.area.bounds));
     let edges = Vec::from_iter(
         shapes.filter(|it| it.x0 < last.left && it.x1 > last.right).flat_map(|it| [it.y0, it.y1]),
     );
     let ruled =
         column.windows(2).filter(|pair| edges.iter().any(|it| (pair[0].base..pair[1].base).contains(it)));
-    let is_table = has_heading || 2 * ruled.count() > column.len();
 
     let lines = Vec::from_iter(column.iter().map(|number| {
         Vec::from_iter(
@@ -71,6 +75,7 @@ fn is_ruling(column: &[&Word], words: &[Word], canvas: &Canvas) -> bool {
     };
     let running = lines.windows(2).filter(runs_on).count();
     let is_prose = 4 * running >= column.len();
+    let is_table = (has_heading && !(has_running_head && is_prose)) || 2 * ruled.count() > column.len();
     let is_even = column.windows(2).all(|pair| (pair[1].base - pair[0].base - step).abs() < 0.2 * step);
     let is_paper = column.len() >= RULED_LINES && is_even && height > 0.6 * canvas.bounds.height();
     is_in_margin && !is_table && (is_prose || (is_paper && (running > 1 || lines.iter().any(Vec::is_empty))))

@@ -57,7 +57,8 @@ pub fn pictures(canvas: &Canvas, seen: &Seen) -> Lack {
                 Lack::Nothing
             }
         }
-        _ if share >= 0.2 && pictured > 3 * lettered.len() => Lack::Grave,
+        // A faint one is a watermark.
+        _ if share >= 0.2 && pictured > 3 * lettered.len() && canvas.has_ink(canvas.body()) => Lack::Grave,
         _ if share >= 0.02 || is_outlines || is_scan() => Lack::Slight,
         _ => Lack::Nothing,
     }

@@ -147,6 +147,15 @@ fn with_spaced_letters_joined(all: Vec<Word>) -> Vec<Word> {
         let is_spaced_out =
             count >= LEAST_LETTERS && is_writing && gaps.len() >= 3 * (count - row.len()).max(1);
         let spacing = gaps.get(gaps.len() / 2).filter(|it| is_spaced_out && **it < WIDEST_SPACING);
+        // If a whole word follows or goes before at that gap, it is the line's space, as in `Exhibits A B C D E`.
+        let (start, end) = (joins.len(), joins.len() + row.len());
+        let ends = [start.checked_sub(1).map(|it| &all[it..=start]), all.get(end - 1..=end)];
+        let is_space = |spacing: f64| {
+            let is_at_gap =
+                |pair: &&[Word]| !pair[0].is_spaced && pair[0].is_followed_by(&pair[1], spacing + SPACE);
+            ends.iter().flatten().any(is_at_gap)
+        };
+        let spacing = spacing.filter(|it| !is_space(**it));
         joins.push(false);
         joins.extend(
             row.windows(2).map(|pair| !pair[0].is_spaced && spacing.is_some_and(|it| gap(pair) < it + SPACE)),

@@ -163,8 +163,7 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
                 self.fields.push(Field { code, is_separated: true, ..Field::default() });
                 self.children(node, Some(paragraph));
                 let (look, _) = self.styles.of_run(child(node, "r").unwrap_or(node), paragraph);
-                let drawn = self.end_field();
-                self.write(&drawn, look);
+                self.end_field(paragraph, look);
             }
             (_, Some(_)) if numbers::is_formulas_part(node) => {
                 let [before, after] = numbers::signs_around(node);
@@ -184,7 +183,10 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
             |names: [&str; 3]| mark.is_some_and(|it| it.children().any(|it| names.contains(&name(it))));
         let is_removed = has_mark(REMOVED);
         self.has_changes |= is_removed || has_mark(ADDED);
-        let label = if is_removed { None } else { self.numbering.label(paragraph, self.styles) };
+        let is_bare_break = child(paragraph, "pPr").is_some_and(|it| child(it, "sectPr").is_some())
+            && paragraph.descendants().all(|it| name(it) != "r");
+        let label =
+            if is_removed || is_bare_break { None } else { self.numbering.label(paragraph, self.styles) };
         self.cramped.extend(cut_off(paragraph, self.styles));
         self.cramped.extend(is_crushed(paragraph, self.styles, self.page_width).then(|| paragraph.id()));
         self.cramped.extend(is_left_of_its_cell(paragraph, self.styles).then(|| paragraph.id()));
@@ -237,7 +239,10 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
         let drawn = |font: Font, text: &str| font.drawn(text).unwrap_or_else(|| "\u{fffd}".into());
         for part in run.children() {
             let text = match name(part) {
-                "fldChar" if attribute(part, "fldCharType") == Some("end") => self.end_field(),
+                "fldChar" if attribute(part, "fldCharType") == Some("end") => {
+                    self.end_field(paragraph, look);
+                    continue;
+                }
                 "fldChar" => {
                     match (attribute(part, "fldCharType"), self.fields.last_mut()) {
                         (Some("begin"), _) => {
@@ -249,10 +254,10 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
                     continue;
                 }
                 "instrText" => {
-                    self.fields
-                        .last_mut()
-                        .into_iter()
-                        .for_each(|it| it.code += part.text().unwrap_or_default());
+                    if let Some(field) = self.fields.last_mut() {
+                        field.code += part.text().unwrap_or_default();
+                        field.unshown = field.unshown.or((look != Look::Shown).then_some(look));
+                    }
                     continue;
                 }
                 _ if self.is_in_code() => continue,
@@ -321,12 +326,12 @@ impl<'s, 'a, 'i> Writer<'s, 'a, 'i> {
         self.fields.iter().any(|field| !field.is_separated)
     }
 
-    /// Gives what the field draws, if it has no result.
-    fn end_field(&mut self) -> String {
-        let Some(field) = self.fields.pop().filter(|_| !self.is_in_code()) else { return String::new() };
-        let drawn = field.drawn(&mut self.counts);
+    /// Writes what the field draws, if it has no result.
+    fn end_field(&mut self, paragraph: Node, look: Look) {
+        let Some(field) = self.fields.pop().filter(|_| !self.is_in_code()) else { return };
+        let drawn = field.drawn(&mut self.counts, paragraph);
         self.missing.extend(drawn.is_none().then_some((self.paragraphs.len() + 1, Missing::Field)));
-        drawn.unwrap_or_default()
+        self.write(&drawn.unwrap_or_default(), field.unshown.unwrap_or(look));
     }
 
     /// Gives the call's text. A note whose call is white is printed all the same, but not one whose call has vanished.

@@ -1,10 +1,8 @@
 //! The fields that draw something and keep no result, such as a form's chosen word and its ticked box.
 
-use std::collections::HashMap;
-
 use roxmltree::Node;
 
-use super::{attribute, child, is_on, name, value};
+use super::{attribute, child, is_on, name, styles::Look, value};
 use crate::source::markup::Font;
 
 /// These draw nothing, or only a page's number.
@@ -19,15 +17,31 @@ pub struct Field<'a, 'i> {
     /// Its code has ended.
     pub is_separated: bool,
     pub has_result: bool,
+    /// That of a part of its code which is not shown. A button draws its words as its code has them.
+    pub unshown: Option<Look>,
 }
 
-/// The last number of each kind of field that counts.
+/// The numbers that `AUTONUM` and `AUTONUMLGL` give. They are known only while all are of one kind, on one level of headings.
 #[derive(Default)]
-pub struct Counts(HashMap<String, i32>);
+pub struct Counts {
+    first: Option<(String, Option<String>)>,
+    last: i32,
+    is_lost: bool,
+}
+
+impl Counts {
+    fn next(&mut self, kind: String, paragraph: Node) -> Option<i32> {
+        let style = child(paragraph, "pPr").and_then(|it| value(it, "pStyle")).map(str::to_lowercase);
+        let own = (kind, style.filter(|it| it.starts_with("heading")));
+        self.is_lost |= *self.first.get_or_insert_with(|| own.clone()) != own;
+        self.last += 1;
+        (!self.is_lost).then_some(self.last)
+    }
+}
 
 impl Field<'_, '_> {
     /// What it draws in place of a result. Nothing, if that is not known.
-    pub fn drawn(&self, counts: &mut Counts) -> Option<String> {
+    pub fn drawn(&self, counts: &mut Counts, paragraph: Node) -> Option<String> {
         let (kind, rest) = self.code.trim().split_once(char::is_whitespace).unwrap_or((self.code.trim(), ""));
         let (kind, rest) = (kind.to_uppercase(), rest.trim());
         let data = |wanted| child(self.data?, wanted);
@@ -48,9 +62,7 @@ impl Field<'_, '_> {
             "MACROBUTTON" | "GOTOBUTTON" => Some(rest.split_once(' ').map_or("", |it| it.1).trim().into()),
             // Their switches choose levels and numerals.
             "AUTONUM" | "AUTONUMLGL" if ["", "\\* arabic"].contains(&&*rest.to_lowercase()) => {
-                let count = counts.0.entry(kind).or_default();
-                *count += 1;
-                Some(format!("{count}."))
+                Some(format!("{}.", counts.next(kind, paragraph)?))
             }
             "AUTONUM" | "AUTONUMLGL" | "AUTONUMOUT" | "LISTNUM" | "EQ" => None,
             "SEQ" if rest.contains("\\h") => Some(String::new()),

@@ -14,7 +14,7 @@ pub fn at_height(height: Ordering, text: String, before: &str) -> String {
     let follows_number = before.ends_with(char::is_numeric);
     let digits = match height {
         Ordering::Equal => return text,
-        _ if text.contains(char::is_alphabetic) => {
+        _ if text.contains(char::is_alphabetic) || text.trim_matches('/').contains('/') => {
             let is_parted = follows_number && text.starts_with(char::is_numeric);
             return if is_parted { format!(" {text}") } else { text };
         }
@@ -50,8 +50,16 @@ pub fn is_formulas_part(node: Node) -> bool {
 pub fn signs_around<'a>(part: Node<'a, '_>) -> [&'a str; 2] {
     let sign =
         |properties, key, usual| child(part, properties).and_then(|it| value(it, key)).unwrap_or(usual);
+    let is_sum = || {
+        let texts = part.descendants().filter(|it| name(*it) == "t").filter_map(|it| it.text());
+        texts.flat_map(str::chars).skip(1).any(|it| "+-−±×*·/÷".contains(it))
+    };
     match name(part) {
         _ if part.descendants().all(|it| name(it) != "t") => ["", ""],
+        "num" if is_sum() => ["(", ")"],
+        "den" if is_sum() => ["/(", ")"],
+        "sup" if is_sum() => ["^(", ")"],
+        "rad" if is_sum() => ["√(", ")"],
         "den" => ["/", ""],
         "sup" => ["^", ""],
         "sub" => ["_", ""],

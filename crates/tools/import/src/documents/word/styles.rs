@@ -152,7 +152,23 @@ impl<'a, 'i> Styles<'a, 'i> {
     pub fn height(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> Ordering {
         let properties = self.run_properties(run, paragraph);
         let find = |wanted: &str| properties.iter().find_map(|it| value(*it, wanted));
-        let shift = find("position").and_then(|it| points(it, 2.0)).unwrap_or(0.0);
+        let shift_of = |properties: &[Node]| {
+            properties
+                .iter()
+                .find_map(|it| value(*it, "position"))
+                .and_then(|it| points(it, 2.0))
+                .unwrap_or(0.0)
+        };
+        // A whole paragraph may be shifted. Its line is where the least shifted of its first runs is.
+        let line = || {
+            let texts = paragraph.descendants().take(256).filter(|it| name(*it) == "t");
+            let runs = texts
+                .filter(|it| it.text().is_some_and(|it| !it.trim().is_empty()))
+                .filter_map(|it| it.parent());
+            let shifts = runs.map(|it| shift_of(&self.run_properties(it, paragraph)));
+            shifts.min_by(|one, other| one.abs().total_cmp(&other.abs())).unwrap_or(0.0)
+        };
+        let shift = Some(shift_of(&properties)).filter(|it| *it != 0.0).map_or(0.0, |own| own - line());
         match find("vertAlign") {
             Some("superscript") => Ordering::Greater,
             Some("subscript") => Ordering::Less,
