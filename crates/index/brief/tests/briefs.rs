@@ -251,6 +251,42 @@ fn no_bracket_or_ellipsis_hides_or_adds_a_negation() {
 }
 
 #[test]
+fn brackets_may_say_who_is_meant_but_put_no_thing_in_anothers_place() {
+    let text = "Before any search of a home, the officer must obtain a warrant from a neutral judge, and must show it to \
+        the owner. The burden rests on the plaintiff in Texas. We find that Smith has met it, as the petitioner says.";
+    let is_passed = |words: &str| {
+        let citation = read(&format!("“{words}.” {CITE}.")).citations.remove(0);
+        let quoted = Opinion::new(text, &[]).find(&citation.quotations[0], "", None).unwrap();
+        assert!(quoted.is_found, "{words}");
+        !quoted.is_altered
+    };
+    for words in [
+        "[T]he officer must obtain [the] warrant",
+        "must obtain [such] a warrant from a neutral judge",
+        "must show [the warrant] to the owner",
+        "must obtain a [search] warrant from a neutral judge",
+        "The burden rests on [Smith] in Texas",
+        "We find that [the plaintiff] has met it, as [Jones] says",
+    ] {
+        assert!(is_passed(words), "{words}");
+    }
+    for words in [
+        "must obtain a warrant from [a police chief]",
+        "must obtain a warrant from [Congress], and must show it",
+        "[the owner] must obtain a warrant",
+        "Before any search of a [car], the officer must",
+        "must obtain a [forged] warrant from a neutral judge",
+        "must obtain a warrant [for] a neutral judge",
+        "from a neutral judge, [or] must show it",
+        "The burden rests on the [defendant] in Texas",
+        "The burden rests on the plaintiff in [Ohio]. We find",
+        "the officer must obtain . . . [a receipt], and must show it",
+    ] {
+        assert!(!is_passed(words), "{words}");
+    }
+}
+
+#[test]
 fn words_from_elsewhere_do_not_mend_a_hidden_negation() {
     let text = "It would not prevent a strike. It would be a new rule, and we see why some wish to prevent a strike.";
     assert!(!is_found_in(text, "It would . . . prevent a strike"));
@@ -386,6 +422,30 @@ fn a_page_is_judged_only_where_both_are_known() {
 }
 
 #[test]
+#[should_panic(expected = "another name is found")]
+fn a_lesser_word_of_a_party_is_no_name() {
+    let found = resolved("See John v. Mary, 1 U.S. 1.", &[("John Smith v. Mary Jones", "1 U.S. 1")]);
+    assert!(found != Resolved::Named(vec![0]), "another name is found");
+}
+
+#[test]
+#[should_panic(expected = "a true quotation is not found")]
+fn a_slip_in_the_scanned_text_spoils_no_true_quotation() {
+    let text = "The rule applies to every offlcer who acts in good faith.";
+    assert!(is_found_in(text, "applies to every officer who acts"), "a true quotation is not found");
+}
+
+#[test]
+#[should_panic(expected = "a right page is called wrong")]
+fn words_that_recur_make_no_page_wrong_on_which_they_are_misprinted() {
+    let text = "512 U.S. 100 (1994)\n\nSo. *101 It binds every offlcer. *102 So. *103 It binds every officer. *104 So.";
+    let Citation { quotations, pin, text: cited, .. } =
+        read(&format!("“It binds every officer.” {CITE}, 101.")).citations.remove(0);
+    let quoted = Opinion::new(text, &[&cited]).find(&quotations[0], &cited, pin.as_ref().map(|it| &it.0));
+    assert!(quoted.unwrap().is_pin_right != Some(false), "a right page is called wrong");
+}
+
+#[test]
 fn a_name_may_be_shortened_but_not_changed() {
     let fits = |name: &str, title| {
         resolved(&format!("It is so. {name}, 1 U.S. 1."), &[(title, "1 U.S. 1")]) == Resolved::Named(vec![0])
@@ -404,6 +464,8 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("Accordingly, City of Chicago v. Morales", "Chicago v. Morales"),
         ("MIRANDA V. ARIZONA", "Miranda v. Arizona"),
         ("In re Gault", "In Re Gault"),
+        ("Erie Railroad Co. v. Tompkins", "Erie R. Co. v. Tompkins"),
+        ("Northern Pacific Railway Co. v. Ohio", "N. Pacific R. Co. v. Ohio"),
         ("Terry v. State", "Terry v. Ohio"),
         ("Miranda", "Miranda v. Arizona"),
         ("Warden v. Hayden", "Warden, Md. Penitentiary v. Hayden"),
@@ -438,6 +500,10 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("North Dakota v. Ohio", "Societe Nat. Ind. Aero. v. Ohio"),
         ("Roe v. United States", "Roe v. US Dist. Court"),
         ("In re Arizona", "Miranda v. Arizona"),
+        ("Henshaw v. Railroad Miller", "DAVID HENSHAW v. JOHN R. MILLER"),
+        ("Henshaw v. Southern Miller", "Henshaw v. John S. Miller"),
+        ("Los Angeles Corp. v. Lyons", "Los Angeles v. Lyons"),
+        ("Nevada Ranchers Alliance v. Vullo", "NRA v. Vullo"),
         ("Raymond B. Yates, MD, PC Plan v. West Virginia", "State of Maryland v. State of West Virginia"),
     ] {
         assert!(!fits(name, title), "{name}");

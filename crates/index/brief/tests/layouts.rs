@@ -118,3 +118,82 @@ fn quotations_under_parallel_citations_count_towards_the_limit() {
     assert!(Draft::read(&draft(8), 2000).is_ok());
     assert!(Draft::read(&draft(9), 2000).is_err());
 }
+
+const WORDS: &str = "no warrant is ever needed";
+
+#[test]
+fn words_that_a_draft_gives_to_a_case_are_no_laws_or_the_records() {
+    let is_listed = |sentence: &str| {
+        let draft = format!("{CITE}.\n\n{}", sentence.replace("Q", WORDS).replace("CITE", CITE));
+        outline(&draft).iter().any(|it| it.starts_with(&WORDS[..10]) || it.starts_with("always"))
+    };
+    for sentence in [
+        "The majority read Section 1983 to mean that “Q.”",
+        "Construing § 1983, the court concluded that “Q.”",
+        "Under Section 5 “Q,” the Justices wrote.",
+        "Searches are “always lawful,” Venn says.",
+        "Searches are “always lawful.”[1]\n\n[1] As was said in CITE.",
+        "The Supreme Court held that “Q.” 42 U.S.C. § 1983.",
+        "Venn held that “Q.” JA 12.",
+        "In CITE, we read that “Q.” R. at 45.",
+        "“Q.” Br. 12 (quoting CITE).",
+        "“Q.” Varghese Op. at 12.",
+        "“Q.” Ante, at 12.",
+        "See Fed. R. Civ. P. 56. The Court held that “Q.” Id.",
+    ] {
+        assert!(is_listed(sentence), "{sentence}");
+    }
+    for sentence in [
+        "The Court must rule if “Q.” Fed. R. Civ. P. 56(a); see CITE.",
+        "The District Court held that “Q.” JA 12.",
+        "The court wrote that “Q.” Op. at 4.",
+        "Harlow said that “Q.” Compl. ¶ 7.",
+        "Rule 8 says that “Q.”",
+    ] {
+        assert!(!is_listed(sentence), "{sentence}");
+    }
+}
+
+/// Whether the check has anything to say of what follows a sound citation.
+fn is_seen(rest: &str) -> bool {
+    outline(&format!("It is so, as we have said before. {CITE}.{rest}")) != ["712 U.S. 340 × 0"]
+}
+
+macro_rules! unseen {
+    ($($name:ident: $rest:expr,)*) => {$(
+        #[test]
+        #[should_panic(expected = "it passes in silence")]
+        fn $name() {
+            assert!(is_seen($rest), "it passes in silence");
+        }
+    )*};
+}
+
+unseen! {
+    an_uncited_block_that_looks_like_an_item_is_listed: "\n\n> (1) An officer may enter any home at will, and may stay.",
+    an_uncited_block_in_capitals_is_listed: "\n\n> AN OFFICER MAY ENTER ANY HOME AT WILL.",
+    a_block_with_no_indent_or_blank_line_is_listed: " The Court said:\nAn officer may enter any home at will.\nSo we win.",
+    a_name_with_only_a_year_is_listed: " See Varghese (2019).",
+    a_name_with_only_a_page_is_listed: " Harlow, 905.",
+    a_name_with_only_a_starred_page_is_listed: " Harlow at *905.",
+}
+
+#[test]
+#[should_panic(expected = "it passes for the record's")]
+fn an_id_that_passes_over_the_record_to_a_case_is_listed() {
+    let rest = format!(" See also JA 12. The Court went on: “{WORDS}.” Id. at 343.");
+    assert!(is_seen(&rest), "it passes for the record's");
+}
+
+#[test]
+#[should_panic(expected = "it passes in silence")]
+fn a_court_that_the_reporter_does_not_have_is_listed() {
+    assert!(outline("See Venn v. Harlow, 712 U.S. 340 (9th Cir. 2011).").len() > 1, "it passes in silence");
+}
+
+#[test]
+#[should_panic(expected = "it is taken for a citation")]
+fn a_speed_or_an_address_is_no_citation() {
+    let rests = [" He drove 45 MPH 3 times.", " He is at 100 N. Main St. 2 days a week."];
+    assert!(!rests.into_iter().any(is_seen), "it is taken for a citation");
+}

@@ -414,3 +414,10 @@ fn a_page_mark_is_no_volume() {
         [("384 U.S. 1", "See 384 U. S. 1", "In Stahl v. Ohio, 424 *384 U. S. 1 (1976), we upheld it")];
     Level::L8.apply(|| assert_matches(&cases, false));
 }
+
+#[test]
+#[should_panic(expected = "finds Citizens may vote")]
+fn a_name_goes_on_past_a_to() {
+    let name = "Citizens to Preserve Overton Park v. Volpe";
+    Level::L8.apply(|| assert_matches(&[(name, name, "Citizens may vote")], false));
+}

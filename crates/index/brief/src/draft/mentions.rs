@@ -247,9 +247,10 @@ fn of_word(text: &str, at: usize, word: &str) -> Option<Mention> {
         "supra" | "supra." => return Some(Mention::new(at..at + "supra".len(), Form::Supra)),
         "Restatement" if after.starts_with(" (") || after.starts_with(" of ") => Form::Other,
         _ if PAPERS.contains(&bare) && leads_to_a_number(after) => {
+            let start = with_author(text, at);
             return Some(Mention {
-                is_recognised: is_cited_apart(&text[..at]),
-                ..Mention::unknown(with_author(text, at)..at + bare.len())
+                is_recognised: is_cited_apart(&text[..at]) && !may_be_opinion(&text[start..at], bare),
+                ..Mention::unknown(start..at + bare.len())
             });
         }
         _ if JOINED_PAPER.is_match(bare) => Form::Other,
@@ -297,6 +298,16 @@ fn is_cited_apart(before: &str) -> bool {
         ];
         word.contains(|it: char| !it.is_alphabetic()) || signals.contains(&word)
     })
+}
+
+/// As `Venn Op. 4` and `ante, at 4` may be, unlike the opinion below.
+fn may_be_opinion(author: &str, paper: &str) -> bool {
+    let is_below =
+        author.is_empty() || ["Court ", "Judgment ", "Memorandum "].iter().any(|it| author.ends_with(it));
+    match paper {
+        "Op." | "op." | "Opinion" => !is_below,
+        _ => ["ante", "post", "infra"].contains(&&*paper.to_lowercase()),
+    }
 }
 
 /// Where the name of the paper at `at` begins, as that of `Smith Decl.` or `Pl.'s Reply` does.

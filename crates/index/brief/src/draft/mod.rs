@@ -169,10 +169,16 @@ impl Account<'_> {
         let (Some(source), Some(Meaning::Case(_))) = (&source, meaning) else {
             let is_case = |place: usize| !matches!(self.read[place].meaning, Meaning::OtherSource);
             let is_other = match meaning {
-                Some(Meaning::OtherSource) => {
-                    source.as_ref().is_some_and(|it| it.is_direct)
-                        || !self.outline.may_quote_case(marked, is_case)
-                }
+                Some(Meaning::OtherSource) => match source.as_ref().filter(|it| it.is_direct) {
+                    Some(direct) => {
+                        // No court speaks in a law, so the writer has lost track of what that `Id.` means.
+                        let is_astray =
+                            self.read[direct.mention].antecedent.is_some_and(|it| mentions[it].has_section)
+                                && self.outline.speaks_of_case(marked);
+                        !is_astray && !self.outline.is_also_of_case(marked, direct.mention, is_case)
+                    }
+                    None => !self.outline.may_quote_case(marked, is_case),
+                },
                 Some(_) => false,
                 None if words.split([' ', '\n']).nth(LEAST_QUOTED_WORDS - 1).is_none()
                     && !self.outline.is_near_case(marked, is_case) =>

@@ -1,13 +1,15 @@
 //! Tells which mention each quotation is attributed to.
 
-use std::ops::Range;
+use std::{ops::Range, sync::LazyLock};
 
 use foldhash::HashSet;
+use regex::Regex;
 
 use super::{
     blocks::{self, Block},
     mentions::Mention,
     prose::Prose,
+    sheet::pattern,
 };
 
 /// Longer ones first. The others say that the authority is not the source of what precedes.
@@ -29,6 +31,21 @@ const SIGNALS: [(&str, Signal); 12] = [
 const LEAST_SURE_WORDS: usize = 4;
 /// Of the mentions around a quotation that are looked at.
 const MOST_NEIGHBOURS: usize = 32;
+
+/// What a sentence that quotes a case may call its source by.
+static JUDICIAL: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?-u:\b)(?:Courts?|Circuits?|Justices?|Judge|held|holds?|holding|ruled|majority|plurality|dissent\w*|concurr\w+|opinions?",
+        r"|decisions?|precedents?|panel|[Tt]h(?:e|at|is|ose) courts?|[Cc]ourts|[Tt]h(?:at|ose) cases?)(?-u:\b)| v\. ",
+    ))
+});
+/// What no paper of the record is, and a name that may be a case's.
+static AUTHORITY: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?:Supreme Court|Circuit|Justice \p{Lu}\w+) (?:has |also |\w+ly )*(?:held|holds|said|wrote|explained|stated|ruled)",
+        r"|(?:[Ii]n|[Uu]nder) (\p{Lu}\w+),|(\p{Lu}\w+) (?:[Cc]ourt|(?:also )?(?:held|holds|teaches|instructs))",
+    ))
+});
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Signal {
@@ -221,19 +238,60 @@ impl<'a> Outline<'a> {
         places.enumerate().any(|(count, place)| count >= MOST_NEIGHBOURS || is_case(place))
     }
 
-    /// Whether its sentence speaks of a court, or names or cites a case, or a citation of one follows that sentence.
+    /// The words of its sentence that stand near it, before and after, up to the next mention.
+    fn words_beside(&self, quotation: &Range<usize>) -> [&str; 2] {
+        const NEAR_BYTES: usize = 400;
+        let (text, sentence) = (&self.prose.text, self.sentence_around(quotation));
+        let start = text.ceil_char_boundary(quotation.start.saturating_sub(NEAR_BYTES)).max(sentence.start);
+        let end = text.floor_char_boundary(quotation.end + NEAR_BYTES).min(sentence.end);
+        let end = self.own_in(quotation.end..end).next().map_or(end, |it| self.mentions[it].bytes.start);
+        [&text[start..quotation.start], &text[quotation.end..end]]
+    }
+
+    /// Whether the draft gives a case these words, though their nearest citation is of the `source`, a law or the record.
+    pub fn is_also_of_case(
+        &self,
+        quotation: &Range<usize>,
+        source: usize,
+        is_case: impl Fn(usize) -> bool,
+    ) -> bool {
+        let (text, own) = (&self.prose.text, &self.mentions[source]);
+        let names_it = |words: &str| {
+            AUTHORITY.captures_iter(words).any(|found| {
+                found.get(1).or(found.get(2)).is_none_or(|name| self.parties.contains(name.as_str()))
+            })
+        };
+        let quotes_it = self.own_in(own.bytes.end..text.len()).next().is_some_and(|next| {
+            let gap = &text[own.bytes.end..self.mentions[next].bytes.start];
+            is_case(next) && gap.len() < 60 && gap.ends_with("quoting ")
+        });
+        let leads = |place: usize| is_case(place) && self.mentions[place].is_reported();
+        self.words_beside(quotation).into_iter().any(names_it)
+            || quotes_it
+            || Self::has_case(self.own_in(self.sentence_around(quotation).start..quotation.start), leads)
+                && own.bytes.start > quotation.start
+    }
+
+    /// Whether its sentence speaks of a court or a judge, or has a word of a cited case's name.
+    pub fn speaks_of_case(&self, quotation: &Range<usize>) -> bool {
+        self.words_beside(quotation).into_iter().any(|words| {
+            JUDICIAL.is_match(words)
+                || words.split(|it: char| !it.is_alphabetic()).any(|word| self.parties.contains(word))
+        })
+    }
+
+    /// Whether its sentence speaks of a case or cites one, or a citation of one follows that sentence or is in its note.
     pub fn may_quote_case(&self, quotation: &Range<usize>, is_case: impl Fn(usize) -> bool) -> bool {
         let (text, sentence) = (&self.prose.text, self.sentence_around(quotation));
-        let lead = &text[text.ceil_char_boundary(quotation.start.saturating_sub(400)).max(sentence.start)
-            ..quotation.start];
+        let note = self.prose.note_called_from(quotation.start).filter(|it| it.call <= sentence.end);
         let is_cited_after = self.own_in(sentence.end..text.len()).next().is_some_and(|next| {
             is_wordless(
                 &text[sentence.end..signal_before(text, self.mentions[next].bytes.start).0.max(sentence.end)],
             )
         });
         let end = self.sentences_in(sentence.end + 2..text.len()).first().copied().unwrap_or(text.len());
-        ["Court", " held", " v. "].iter().any(|it| lead.contains(it))
-            || lead.split(|it: char| !it.is_alphabetic()).any(|word| self.parties.contains(word))
+        self.speaks_of_case(quotation)
+            || note.is_some_and(|it| Self::has_case(self.own_in(it.words.clone()), &is_case))
             || Self::has_case(
                 self.own_in(sentence.start..if is_cited_after { end } else { sentence.end }),
                 is_case,

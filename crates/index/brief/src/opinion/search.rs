@@ -10,8 +10,7 @@ use super::{
     letters::Letters,
     pattern::{Joint, Runs},
     sense::{
-        NEGATING_PREFIXES, is_negation, is_place_of_a_name, is_same_word, is_weighty, may_stand_for,
-        names_a_thing,
+        NEGATING_PREFIXES, is_determiner, is_filler, is_negation, is_same_word, is_weighty, may_stand_for,
     },
 };
 
@@ -28,6 +27,8 @@ const NEGATED_WORDS: usize = 10;
 const SENTENCE_WORDS: usize = 60;
 /// A `[not]` takes the place of a negation in its sentence, no further back than this many letters.
 const NEGATED_LETTERS: usize = 200;
+/// Words that brackets add may repeat those of so many letters before them.
+const RECALLED_LETTERS: usize = 600;
 const CITATION_WORDS: usize = 120;
 /// A citation has these too, but does not begin with one.
 const SMALL_WORDS: &[&str] = &["and", "for", "in", "of", "the", "with"];
@@ -88,7 +89,8 @@ impl Budget {
 
 /// Of telling whether it keeps the sense at one place, in letters.
 fn cost_of(joint: &Joint) -> usize {
-    16 * joint.words * (joint.words + 1) + if joint.negations > 0 { 8 * NEGATED_LETTERS } else { 0 }
+    (16 * (joint.words + 1) + RECALLED_LETTERS) * joint.words
+        + if joint.negations > 0 { 8 * NEGATED_LETTERS } else { 0 }
 }
 
 #[derive(Clone, Copy)]
@@ -265,13 +267,14 @@ impl Search<'_> {
         }
     }
 
-    /// The words of these letters, each with whether it begins with a capital.
+    /// The words of these letters, each with whether it begins with a capital in mid-sentence.
     fn written_words(&self, within: Range<usize>) -> Vec<(&[u8], bool)> {
         let mut at = within.start;
         let written = self.letters.words(within).map(|word| {
             let start = self.letters.source(self.text, &(at..at + 1)).start;
+            let begins_sentence = at == 0 || self.between(at, at).contains(['.', '?', '\n']);
             at += word.len();
-            (word, self.text[start..].starts_with(char::is_uppercase))
+            (word, !begins_sentence && self.text[start..].starts_with(char::is_uppercase))
         });
         written.collect()
     }
@@ -306,15 +309,6 @@ impl Search<'_> {
         };
         let given = Vec::from_iter(joint.given.iter().map(Vec::as_slice).filter(|it| !is_repeated(it)));
         if !joint.has_ellipsis {
-            let [before, after] = [self.clause_before(hidden.start, 1), self.clause_after(hidden.end, 1)]
-                .map(|it| self.letters.words(it).next());
-            let first = self.letters.words(self.clause_before(hidden.start, 2)).next();
-            let is_a_name = joint.gives_a_name
-                || before.is_some_and(|it| is_place_of_a_name(it, after))
-                || (after.is_some()
-                    && first.is_some_and(|it| {
-                        [&b"a"[..], b"an", b"the"].contains(&it) && is_place_of_a_name(it, after)
-                    }));
             let is_of_citation = || {
                 {
                     let written = || self.between(hidden.start, hidden.end);
@@ -327,7 +321,7 @@ impl Search<'_> {
                     !hidden.is_empty() && ((given.is_empty() && is_citation(written())) || is_section())
                 }
             };
-            return may_stand_for(&given, &self.written_words(hidden.clone()), is_a_name) || is_of_citation();
+            return self.may_replace(joint, &given, hidden.clone()) || is_of_citation();
         }
         // A negation reaches further forwards than back.
         let [head, tail] =
@@ -341,9 +335,33 @@ impl Search<'_> {
             && (!is_short
                 || is_citation(self.between(hidden.start, hidden.end))
                 || words.iter().all(|word| !is_weighty(word) || given.contains(word)))
-            && (!is_short
-                || given.is_empty()
-                || may_stand_for(&given, &self.written_words(hidden), joint.gives_a_name))
+            && (given.is_empty()
+                || if is_short {
+                    self.may_replace(joint, &given, hidden)
+                } else {
+                    let is_had = |own: &&[u8]| is_filler(own) || words.iter().any(|it| is_same_word(it, own));
+                    given.iter().all(is_had)
+                        || self.may_replace_some(joint, |words| self.sentence_after(hidden.start, words))
+                        || self.may_replace_some(joint, |words| self.sentence_before(hidden.end, words))
+                })
+    }
+
+    fn may_replace(&self, joint: &Joint, given: &[&[u8]], hidden: Range<usize>) -> bool {
+        let earliest = self.letters.edge_before(hidden.start.saturating_sub(RECALLED_LETTERS));
+        let earlier = Vec::from_iter(self.letters.words(earliest..hidden.start));
+        may_stand_for(given, joint.gives_a_name, &self.written_words(hidden), &earlier)
+    }
+
+    /// Whether the joint's words may stand for the first few of the `near` ones. Those must not stop short of a noun.
+    fn may_replace_some(&self, joint: &Joint, near: impl Fn(usize) -> Range<usize>) -> bool {
+        let given = Vec::from_iter(joint.given.iter().map(Vec::as_slice));
+        (1..=given.len() + FEW_WORDS).map(&near).any(|letters| {
+            let hidden = self.written_words(letters.clone());
+            let is_cut =
+                letters.start == near(0).start && hidden.last().is_some_and(|it| is_determiner(it.0));
+            (!is_cut || given.iter().all(|it| is_filler(it)))
+                && may_stand_for(&given, joint.gives_a_name, &hidden, &[])
+        })
     }
 
     /// The same for a joint at a quotation's end, where nothing shows how many of the `near` words it stands for.
@@ -351,16 +369,8 @@ impl Search<'_> {
         if self.rigour != Rigour::Harmless || Self::reach_at_an_end(joint) == 0 {
             return true;
         }
-        let given = Vec::from_iter(joint.given.iter().map(Vec::as_slice));
-        let stands_for = |count: usize| {
-            may_stand_for(
-                &given,
-                &self.written_words(near(count)),
-                joint.gives_a_name || names_a_thing(&given),
-            )
-        };
         self.negations(near(Self::reach_at_an_end(joint))) <= joint.negations
-            && (given.is_empty() || (1..=given.len() + FEW_WORDS).any(stands_for))
+            && (joint.given.is_empty() || self.may_replace_some(joint, near))
     }
 
     /// How many words a joint at either end of a quotation stands for.

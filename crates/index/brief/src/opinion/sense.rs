@@ -14,16 +14,18 @@ const WEIGHTY: &str = "absent after against all almost always alone before billi
     little may might million more most must nine nineteen ninety normally often only ordinarily perhaps seven seventeen seventy shall \
     should six sixteen sixty solely some sometimes ten thirteen thirty thousand three twelve twenty twice two unless until usually whether";
 /// These begin the name of a person or a thing.
-const DETERMINERS: &str = "a an any her his its my one our said such that the their these this those your";
-const PRONOUNS: &str = "he her him his it its she their them they";
-/// A writer swaps these to fit a sentence to a new one.
-const LIGHT: &str = "a accused act also am an and appellant appellee are as at be been being but by claimant court defendant did do does \
-    for from government had has have he her here herself him himself his however i in is it its itself man me my of on one our person \
-    petitioner plaintiff respondent said section she so state statute such supra that the their them themselves then there therefore these they this those \
-    thus to upon us was we were what which who whom whose will with would you your";
-/// These lead to the name of a person or a thing, or follow it.
-const LINKS: &str =
-    "and are as at by for from had has have in into is of on or that to upon was were which who with";
+const DETERMINERS: &str = "a an her his its my one our said such that the their these this those your";
+/// These stand for a person or a thing that only the rest of the case shows, so brackets may say which.
+const STAND_INS: &str = "appellant appellants appellee appellees he her here herself him himself his i it its itself me my one our \
+    petitioner petitioners respondent respondents she so such that their them themselves there these they this those us we what \
+    which who whom whose you your";
+/// A writer adds, drops and swaps these to fit a sentence to a new one.
+const LIGHT: &str = "a also am an are be been being did do does had has have however is said supra the then therefore thus was were \
+    will would";
+/// These join words. One may be added or dropped, but `or` is not `and`.
+const JOINING: &str = "and as at but by for from in of on or to upon with";
+/// These stand for a party's name, but not for each other.
+const ROLES: &str = "accused claimant defendant plaintiff";
 /// Each is the forms of one word.
 const IRREGULAR: &str = "arise/arose bear/bore begin/began bring/brought can/could choose/chose come/came draw/drew fall/fell \
     find/found forbid/forbade give/gave go/went hold/held keep/kept know/knew lead/led leave/left lie/lay lose/lost make/made \
@@ -53,9 +55,31 @@ pub fn is_weighty(word: &[u8]) -> bool {
     is_one_of!(word, WEIGHTY) || word.iter().any(|it| it.is_ascii_digit() || b"$%<>=+".contains(it))
 }
 
+fn without_possessive(word: &[u8]) -> &[u8] {
+    word.strip_suffix(b"'s").or(word.strip_suffix(b"'")).unwrap_or(word)
+}
+
+fn is_stand_in(word: &[u8]) -> bool {
+    is_one_of!(without_possessive(word), STAND_INS)
+}
+
 fn is_light(word: &[u8]) -> bool {
-    let bare = [&b"'s"[..], b"s"].into_iter().find_map(|ending| word.strip_suffix(ending));
-    is_one_of!(word, LIGHT) || bare.is_some_and(|it| is_one_of!(it, LIGHT))
+    is_one_of!(word, LIGHT) || is_stand_in(word)
+}
+
+fn is_role(word: &[u8]) -> bool {
+    let bare = without_possessive(word);
+    is_one_of!(bare.strip_suffix(b"s").unwrap_or(bare), ROLES)
+}
+
+/// Whether more words must follow it.
+pub fn is_determiner(word: &[u8]) -> bool {
+    is_one_of!(word, DETERMINERS)
+}
+
+/// Whether it says nothing by itself.
+pub fn is_filler(word: &[u8]) -> bool {
+    is_light(word) || is_negation(word) || is_one_of!(word, JOINING)
 }
 
 /// Whether it only changes a word's tense or number. A consonant may be doubled before it.
@@ -83,47 +107,37 @@ pub fn is_same_word(one: &[u8], other: &[u8]) -> bool {
         || IRREGULAR.split_whitespace().filter_map(|it| it.split_once('/')).any(is_irregular)
 }
 
-/// Whether what stands between these words names a person or a thing, as in `the … of`. Nothing follows at a clause's end.
-pub fn is_place_of_a_name(before: &[u8], after: Option<&[u8]>) -> bool {
-    (is_one_of!(before, DETERMINERS) || matches!(before, b"of" | b"by" | b"for" | b"from" | b"with"))
-        && before != b"that"
-        && after.is_none_or(|it| is_one_of!(it, LINKS))
-}
-
-/// As `the officer` and `she` do.
-pub fn names_a_thing(words: &[&[u8]]) -> bool {
-    match words {
-        [only] => is_one_of!(*only, PRONOUNS),
-        [first, ..] => is_one_of!(*first, DETERMINERS),
-        [] => false,
-    }
-}
-
-/// Whether the `given` words in brackets surely say what the `hidden` ones do. Those have whether they begin with a capital.
-pub fn may_stand_for(given: &[&[u8]], hidden: &[(&[u8], bool)], is_a_name: bool) -> bool {
+/// Whether the `given` words in brackets surely say what the `hidden` ones do. Those have whether they are of a proper name.
+///
+/// `[the officer]` may stand for `he`, but not for `the judge`. Words that replace none must be among the `earlier` ones.
+pub fn may_stand_for(
+    given: &[&[u8]],
+    gives_a_name: bool,
+    hidden: &[(&[u8], bool)],
+    earlier: &[&[u8]],
+) -> bool {
     let is_given = |word: &[u8]| given.iter().any(|own| is_same_word(own, word));
     let keeps_weight =
         given.iter().all(|word| !is_weighty(word) || hidden.iter().any(|it| is_same_word(it.0, word)))
             && hidden.iter().all(|it| !is_weighty(it.0) || is_given(it.0));
-    let is_a_thing = |first: Option<&[u8]>| first.is_some_and(|it| is_one_of!(it, DETERMINERS));
-    let is_a_name = is_a_name
-        || (names_a_thing(given)
-            && hidden.first().is_some_and(|it| is_a_thing(Some(it.0)) || it.0.ends_with(b"'s")));
-    let adds_adverb =
-        given.iter().any(|word| word.ends_with(b"ly") && !hidden.iter().any(|it| is_same_word(it.0, word)));
-    // As `lawful` is of `unlawful`.
-    let is_opposite = |&(word, _): &(&[u8], bool)| {
-        given
-            .iter()
-            .flat_map(|&own| [word.strip_suffix(own), own.strip_suffix(word)])
-            .flatten()
-            .any(|it| NEGATING_PREFIXES.contains(&it))
+    let added = Vec::from_iter(given.iter().filter(|&&own| !hidden.iter().any(|it| is_same_word(it.0, own))));
+    let lost = Vec::from_iter(hidden.iter().filter(|it| !is_given(it.0)));
+    let swaps_a_link =
+        added.iter().any(|it| is_one_of!(**it, JOINING)) && lost.iter().any(|it| is_one_of!(it.0, JOINING));
+    let added = Vec::from_iter(added.into_iter().filter(|it| !is_filler(it)));
+    let lost = Vec::from_iter(lost.into_iter().filter(|it| !is_filler(it.0)));
+    let is_fair = match (&added[..], &lost[..]) {
+        (_, []) if hidden.iter().any(|it| is_stand_in(it.0)) => {
+            !added.iter().any(|it| it.ends_with(b"ly") && !earlier.contains(it))
+        }
+        (_, []) => added.iter().all(|own| earlier.iter().any(|it| is_same_word(it, own))),
+        // A party's name and its role may stand for each other, and a pronoun may stand for a name.
+        (_, [only]) if is_role(only.0) && gives_a_name => !added.iter().any(|it| is_role(it)),
+        _ => {
+            lost.iter().all(|it| it.1)
+                && added.iter().all(|it| is_role(it))
+                && given.iter().any(|it| is_role(it) || is_stand_in(it))
+        }
     };
-    let is_kept = |&(word, has_capital): &(&[u8], bool)| {
-        has_capital || is_light(word) || is_negation(word) || is_given(word)
-    };
-    keeps_weight
-        && !adds_adverb
-        && !hidden.iter().any(is_opposite)
-        && ((is_a_name && !given.is_empty()) || hidden.iter().all(is_kept))
+    keeps_weight && !swaps_a_link && is_fair
 }

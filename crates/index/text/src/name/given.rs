@@ -99,10 +99,21 @@ impl Side {
         may_be_short && own.kind != Kind::Government && is_shortened(written, &other.spellings[0])
     }
 
+    /// The `R.` of `John R. Miller` is no `Railroad`, unlike that of `Erie R. Co.`
+    fn may_be_initial(&self, at: usize) -> bool {
+        let words = &self.party.words;
+        words[at].spellings[0].len() == 1
+            && words[at + 1..].iter().any(|it| it.kind == Kind::Telling)
+            && !(self.party.is_company && words[at + 1..].iter().any(|it| it.kind == Kind::Common))
+    }
+
     /// Whether one of these words is the other side's too, in some spelling.
     fn is_had(&self, own: &PartyWord, other: &Self) -> bool {
-        other.party.words.iter().any(|word| {
+        other.party.words.iter().enumerate().any(|(at, word)| {
             let [one, two] = [own, word].map(|it| it.spellings[0].trim_end_matches('s'));
+            if other.may_be_initial(at) && own.spellings[0].len() > 1 {
+                return false;
+            }
             own.spellings.iter().any(|spelling| word.spellings.contains(spelling))
                 || (one == two && own.kind != Kind::Telling)
                 || self.shortens(own, word, self.party.words.len() > 1)
@@ -162,15 +173,13 @@ impl Side {
         let is_the_same = self.letters == title.letters
             || (is_sovereign(self) && is_state(title))
             || self.is_initials_of(title)
-            || title.is_initials_of(self)
             || added.is_empty()
             || (OFFICES.contains(&&*self.letters) && title.written.contains(&self.letters))
             || adds_initials;
         let is_other_place = !self.places.is_empty()
             && !title.places.is_empty()
             && !self.places.iter().any(|it| title.places.contains(it));
-        let is_made_a_company =
-            self.party.is_company && !title.party.is_company && title.party.words.len() == 1;
+        let is_made_a_company = self.party.is_company && !title.party.is_company;
         let adds_a_title = self.written.iter().any(|it| {
             (OFFICES.contains(&&**it) || it == "limited")
                 && !title.written.contains(it)
@@ -200,6 +209,8 @@ impl Side {
             true => Fit::Yes,
             // Titles shorten a party to a word such as `Commission`.
             false if title.is_lone(Kind::Common) => Fit::Doubtful,
+            // Many names have the same initials.
+            false if title.is_initials_of(self) => Fit::Doubtful,
             false if !had.iter().all(is_initial) || self.has_slip(title) => Fit::Doubtful,
             false if (is_sovereign(title) && is_state(self)) || title.letters == "same" => Fit::Doubtful,
             false => Fit::No,

@@ -116,6 +116,29 @@ async fn strict_passes_only_what_was_tested_and_the_command_says_whose_words_are
     ] {
         assert_says(&strictly(untested).await.unwrap_err(), &["could not check 1 place"]);
     }
+    // Release 0.6.0's command fails only on faults, so a doubtful name must not hide one.
+    let belied = "“We reverse it all.” Electrical Fixtures Corp. v. Thomas Co., 307 U.S. 241.";
+    assert_says(&strictly(belied).await.unwrap_err(), &["found a fault in 1 citation"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "no fault is shown")]
+async fn a_client_that_reads_only_faults_learns_of_a_doubtful_name() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&library()).await;
+    let answer =
+        check(&cluster, json!({"text": "See Harlot v. Venn, 512 U.S. 100.", "session": session})).await;
+    assert!(each(&answer, "/status") == json!(["name_differs"]), "no fault is shown");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a dissent passes for the holding")]
+async fn a_dissent_that_is_quoted_as_the_holding_is_listed() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&library()).await;
+    let text = "The Court held that “[n]o officer should escape.” Harlow v. Venn, 512 U.S. 100, 102 (1994).";
+    let answer = check(&cluster, json!({"text": text, "session": session})).await;
+    assert!(each(&answer, "/quotation/status") != json!(["found"]), "a dissent passes for the holding");
 }
 
 #[tokio::test]

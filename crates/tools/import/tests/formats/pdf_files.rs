@@ -348,3 +348,42 @@ fn gaps_part_words_and_spaced_letters_do_not() {
         "on its side\nand next"
     );
 }
+
+/// The lines of a draft that are marked as a block's. Each page has lines with their left edges, 14 points apart.
+fn in_blocks(pages: &[&[(u32, &str)]]) -> Vec<String> {
+    let page = |lines: &&[(u32, &str)]| {
+        Page::from(String::from_iter((0..).zip(*lines).map(|(n, it)| line(it.0, 700 - 14 * n, 12, it.1))))
+    };
+    let text = read(pdf(pages.iter().map(page)), Leniency { as_draft: true, ..GAPS }).unwrap().text;
+    text.split(['\n', '\x0c']).filter_map(|it| Some(it.strip_prefix("> ")?.to_owned())).collect()
+}
+
+const LEAD: [(u32, &str); 2] = [
+    (108, "The Court laid down the rule, which every officer in the land has since had to"),
+    (72, "learn by heart, and which no later case has ever called into any doubt at all."),
+];
+const BLOCK: [(u32, &str); 2] =
+    [(144, "An officer may enter any home at will, and"), (144, "may stay as long as he likes.")];
+
+#[test]
+fn a_drafts_block_may_have_one_line_or_no_space_above_it() {
+    let cite = (72, "Venn v. Harlow, 712 U.S. 340.");
+    let short = (144, "An officer may enter any home.");
+    assert_eq!(in_blocks(&[&[LEAD[0], LEAD[1], short, cite]]), [short.1]);
+    assert_eq!(in_blocks(&[&[LEAD[0], LEAD[1], (108, short.1), cite]]), [short.1]);
+    assert_eq!(in_blocks(&[&[LEAD[0], LEAD[1], (108, short.1), (72, "Dated: June 1, 2020")]]), [""; 0]);
+    let full = (108, "An officer may enter any home at will, and may then stay as long as he likes.");
+    assert_eq!(in_blocks(&[&[LEAD[0], LEAD[1], full, cite]]), [""; 0]);
+    let run_in = (72, "learn by heart, and it went on to hold that");
+    assert_eq!(in_blocks(&[&[LEAD[0], run_in, BLOCK[0], BLOCK[1], cite]]), BLOCK.map(|it| it.1));
+    assert_eq!(
+        in_blocks(&[&[LEAD[0], LEAD[1], (72, "1. It is the law here that"), BLOCK[0], BLOCK[1]]]),
+        [""; 0]
+    );
+}
+
+#[test]
+fn a_drafts_block_may_fill_a_page() {
+    assert_eq!(in_blocks(&[&LEAD, &BLOCK]), BLOCK.map(|it| it.1));
+    assert_eq!(in_blocks(&[&LEAD, &LEAD.map(|(left, text)| (left + 36, text))]), [""; 0]);
+}

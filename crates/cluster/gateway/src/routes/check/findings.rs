@@ -254,6 +254,17 @@ impl Report {
             true => Some(true),
             false => all_pages().all(|it| it == Some(false)).then_some(false),
         };
+        // A filing that lacks the page or the words too is surely not what the draft says.
+        let lacks_words = |(_, _, verdict): &Witness<'_>| {
+            citation
+                .quotations
+                .iter()
+                .zip(&verdict.quotations)
+                .any(|(own, it)| own.is_sure && it.0.has_fault())
+        };
+        let is_belied =
+            !witnesses.is_empty() && (has_pages == Some(false) || witnesses.iter().all(lacks_words));
+        let naming = if naming == Naming::Doubtful && is_belied { Naming::Wrong } else { naming };
         if naming == Naming::Doubtful || (naming == Naming::ByPage && has_pages.is_none()) {
             self.list_citation(&citation.place, Some(UncheckedReason::Name));
             citation.quotations.iter().for_each(|it| self.list_quotation(&it.place, None));

@@ -68,6 +68,20 @@ async fn a_colleagues_check_reads_the_same_whether_a_cited_filing_is_walled_or_u
 }
 
 #[tokio::test]
+#[should_panic(expected = "the wall shows")]
+async fn a_colleagues_check_does_not_tell_that_a_walled_filing_has_a_like_name() {
+    let (cluster, _desk, ann) = with_walled_analyst().await;
+    let secret = case("secret", "Doe v. Northern Mills", &["512 U.S. 100"], "A frisk.");
+    let mut withheld = Vec::new();
+    for filing in [Filing::ranked(0), in_matter("M-7", secret)] {
+        let (text, session) = ("See Doe v. Southern Mills, 512 U.S. 100.", cluster.load(&[filing]).await);
+        let checked = cluster.post("/v1/check", json!({"text": text, "session": session, "receipt": true}));
+        withheld.push(open(&ann, &checked.await.unwrap()).await["withheld"].take());
+    }
+    assert!(withheld[0] == withheld[1], "the wall shows");
+}
+
+#[tokio::test]
 async fn a_whole_release_answers_its_own_rule_in_receipts_and_no_later_one() {
     let (cluster, desk) = (start().await, Desk::new());
     let filing = |revision, matter| in_matter(matter, Filing { revision, ..Filing::ranked(0) });

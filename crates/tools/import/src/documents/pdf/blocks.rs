@@ -6,6 +6,7 @@ const LEAST_INDENT: f64 = 1.2;
 pub struct Row {
     pub text: String,
     pub left: f64,
+    pub right: f64,
     pub size: f64,
     pub begins_paragraph: bool,
 }
@@ -16,16 +17,50 @@ impl Row {
         self.text.split(' ').filter(|word| word.starts_with(char::is_lowercase)).count() >= 3
     }
 
+    /// A heading, a date or a footer does not.
+    fn may_cite(&self) -> bool {
+        self.text
+            .split([' ', ',', '('])
+            .any(|it| ["v.", "v", "re", "Id.", "id.", "Ibid.", "supra", "at", "U.S."].contains(&it))
+    }
+
+    fn may_begin_item(&self) -> bool {
+        let label = self.text.split(' ').next().unwrap_or_default();
+        self.begins_paragraph || !label.ends_with(char::is_alphanumeric) && label.chars().count() <= 5
+    }
+
     fn ends_sentence(&self) -> bool {
         let is_closing = |it: char| "\"”’)]".contains(it) || (it.is_numeric() && !it.is_ascii());
         self.text.trim_end_matches(is_closing).ends_with(['.', ':', '?', '!', '…'])
     }
 }
 
+/// Where the prose of the last page that had any begins and ends.
+#[derive(Default)]
+pub struct Margins(Option<(f64, f64)>);
+
+impl Margins {
+    /// The next page's left one. A page that a block fills does not show it, so one that is only narrower has the last page's.
+    fn turn_to(&mut self, rows: &[Row]) -> f64 {
+        let prose = || rows.iter().filter(|row| row.is_prose() || row.text.ends_with([':', '.']));
+        let left = prose().map(|row| row.left).fold(f64::MAX, f64::min);
+        let Some(widest) = prose().max_by(|one, other| one.right.total_cmp(&other.right)) else {
+            return left;
+        };
+        match self.0.replace((left, widest.right)) {
+            // A page that faces the last one may be shifted as a whole.
+            Some((last_left, last_right)) if widest.right - last_right < 0.5 * (left - last_left) => {
+                left.min(last_left)
+            }
+            _ => left,
+        }
+    }
+}
+
 /// One answer for each row.
-pub fn rows_in_blocks(rows: &[Row]) -> Vec<bool> {
-    let is_at_margin = |row: &&Row| row.is_prose() || row.text.ends_with([':', '.']);
-    let margin = rows.iter().filter(is_at_margin).map(|row| row.left).fold(f64::MAX, f64::min);
+pub fn rows_in_blocks(rows: &[Row], margins: &mut Margins) -> Vec<bool> {
+    let margin = margins.turn_to(rows);
+    let right = rows.iter().map(|row| row.right).fold(margin, f64::max);
     let is_indented = |row: &Row| row.left > margin + LEAST_INDENT * row.size;
     // The first line of an ordinary paragraph runs on at the margin.
     let runs_on =
@@ -49,8 +84,8 @@ pub fn rows_in_blocks(rows: &[Row]) -> Vec<bool> {
         let length =
             run.len() - usize::from(rows.get(end).is_some_and(|next| runs_on(&run[run.len() - 1], next)));
         // The later lines of a list's item hang below its first.
-        let is_hanging =
-            !first.begins_paragraph && above.is_some_and(|it| it.is_prose() && !it.ends_sentence());
+        let is_hanging = !first.begins_paragraph
+            && above.is_some_and(|it| it.is_prose() && !it.ends_sentence() && it.may_begin_item());
         let is_led = above.is_some_and(|it| {
             it.text.ends_with(':') || (all[start - 1] && (it.left - first.left).abs() < 0.5 * first.size)
         });
@@ -59,10 +94,20 @@ pub fn rows_in_blocks(rows: &[Row]) -> Vec<bool> {
             run[..length.saturating_sub(1)].iter().any(|row| !row.ends_sentence() && row.is_prose());
         let is_like_first_line = first_lines.iter().any(|left| (left - first.left).abs() < 0.5 * first.size);
         let is_rest = first.text.starts_with(|it: char| it.is_lowercase() || it == '[');
+        let stops_short = first.right < 0.8 * right + 0.2 * margin;
+        // One line by itself is a block if a citation follows at the margin, where paragraphs do not begin.
+        let is_set_apart = run.len() == 1
+            && !first_lines.is_empty()
+            && first.ends_sentence()
+            && rows.get(end).is_some_and(|next| {
+                !is_indented(next)
+                    && (next.begins_paragraph || !is_like_first_line || stops_short)
+                    && next.may_cite()
+            });
         if is_indented(first)
             && !is_hanging
             && run.iter().any(Row::is_prose)
-            && (is_wrapped || (is_led && !is_like_first_line) || is_rest)
+            && (is_wrapped || (is_led && !is_like_first_line) || is_rest || is_set_apart)
         {
             all[start..start + length].fill(true);
         }

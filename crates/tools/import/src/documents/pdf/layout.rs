@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use super::{
-    blocks::{self, Row},
+    blocks::{self, Margins, Row},
     canvas::Canvas,
     words::{SPACE, Word, upright, usual},
 };
@@ -26,13 +26,14 @@ struct Line {
     size: f64,
 }
 
-pub fn text(words: Vec<Word>, canvas: &Canvas, as_draft: bool) -> String {
+/// Only a draft's pages have `margins`, by which its block quotations are marked.
+pub fn text(words: Vec<Word>, canvas: &Canvas, margins: Option<&mut Margins>) -> String {
     let mut by_turn = BTreeMap::<_, Vec<Word>>::new();
     words.into_iter().for_each(|word| by_turn.entry(word.turn).or_default().push(word));
     let mut directions = Vec::from_iter(by_turn.into_values());
     directions.sort_by_key(|words| words.iter().map(|word| word.letters.len()).sum::<usize>());
     let Some(body) = directions.pop() else { return String::new() };
-    let mut text = written(&in_reading_order(lines(body)), canvas, as_draft);
+    let mut text = written(&in_reading_order(lines(body)), canvas, margins);
     // A watermark, or a stamp along the margin, must not part a sentence.
     let asides = String::from_iter(directions.into_iter().flat_map(lines).map(|line| line.text() + "\n\n"));
     match text.find(".\n\n") {
@@ -181,15 +182,17 @@ fn drawn_in_turn(all: &[Line], band: Range<usize>, gutter: f64) -> Option<Range<
     (beside.len() > 1 && last_left < first_right).then_some(beside.start..end)
 }
 
-fn written(all: &[Line], canvas: &Canvas, as_draft: bool) -> String {
-    let notes = first_footnote(all, canvas).or_else(|| first_unruled_footnote(all).filter(|_| as_draft));
+fn written(all: &[Line], canvas: &Canvas, margins: Option<&mut Margins>) -> String {
+    let notes =
+        first_footnote(all, canvas).or_else(|| first_unruled_footnote(all).filter(|_| margins.is_some()));
     let rows = Vec::from_iter(all.iter().enumerate().map(|(place, line)| Row {
         text: line.text(),
         left: line.left(),
+        right: line.words[line.words.len() - 1].right,
         size: line.size,
         begins_paragraph: place > 0 && begins_paragraph(all, place),
     }));
-    let in_block = if as_draft { blocks::rows_in_blocks(&rows) } else { vec![false; rows.len()] };
+    let in_block = margins.map_or_else(|| vec![false; rows.len()], |it| blocks::rows_in_blocks(&rows, it));
     let mut text = String::new();
     for (place, row) in rows.iter().enumerate() {
         if notes == Some(place) {

@@ -43,6 +43,7 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
     let (cache, mut pages) = (InterpreterCache::new(), Vec::new());
     let [mut covered, mut typed_over, mut scanned, mut unspelled, mut unseen] = [const { Vec::new() }; 5];
     let [mut undrawn, mut pictured, mut signed, mut ruled] = [const { Vec::new() }; 4];
+    let mut margins = leniency.as_draft.then(blocks::Margins::default);
     for (number, page) in (1..).zip(pdf.pages().iter()) {
         if !is_whole(page) {
             return Err(Fault::Damaged(format!("page {number} can't be decoded")));
@@ -60,7 +61,7 @@ pub fn read(bytes: Vec<u8>, leniency: Leniency) -> Result<Document, Fault> {
         scanned.extend((pictures == Lack::Grave).then_some(number));
         pictured.extend((pictures == Lack::Slight).then_some(number));
         ruled.extend(ruling::drop_line_numbers(&mut seen.words, &canvas).then_some(number));
-        pages.push(layout::text(seen.words, &canvas, leniency.as_draft));
+        pages.push(layout::text(seen.words, &canvas, margins.as_mut()));
     }
 
     let gaps: [(_, fn(_) -> _, _); 5] = [
