@@ -16,4 +16,4 @@ A receipt keeps that filing's revisions and stamp, and it is judged like a hit f
 `walls::receipts::a_receipt_of_a_search_that_began_from_a_sealed_filing_does_not_tell_of_it`, in the tests of a cluster.
 
 ## Cost
-An older receipt lacks the revision. It is withheld once any revision of that filing is sealed.
+An older receipt lacks the revision. It is withheld once any revision of that filing is sealed, [unless the revision can be told](old-like-receipt-loses-its-hits.md).

@@ -82,8 +82,8 @@ pub struct Standing {
     pub stays_withheld: Revision,
     /// Its settlements through the view's keyword commit, unless it is deleted for ever.
     pub settled: Vec<Settled>,
-    /// The commit in which the keyword index got its row, or 0. No writer has put it since.
-    pub text_born: Since<8, Commit>,
+    /// The commit in which each index got its row, or 0. No writer has put it since.
+    pub born: Since<8, Commits>,
 }
 
 impl Standing {

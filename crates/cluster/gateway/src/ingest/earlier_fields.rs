@@ -15,7 +15,10 @@ use tidemark_wire::shard::Standing;
 use super::held::{LONGEST_WAIT, export};
 use crate::{services::Services, view::Wanted};
 
-const LOOKS_AT_ONCE: usize = 8;
+/// A batch fails if one of its rows is written during the search, so that must be short. Looks that go together share a barrier.
+const LOOKS_AT_ONCE: usize = 256;
+/// These bring whole rows, usually of some kilobytes.
+const EXPORTS_AT_ONCE: usize = 32;
 
 /// What a row had before its present version.
 pub enum Earlier {
@@ -57,7 +60,7 @@ pub async fn since(
     let numbering = services.views.numbering();
     let at = numbering.inner(Index::Keyword, first);
     if numbering.outer(Index::Keyword, at) == first {
-        let may_be_new = rows.iter().filter(|(_, now)| !(Commit(1)..=at).contains(&now.text_born.0));
+        let may_be_new = rows.iter().filter(|(_, now)| !(Commit(1)..=at).contains(&now.born.0.keyword));
         let rows = Vec::from_iter(may_be_new.map(|(key, now)| (*key, version(now))));
         match search(services, [at.min(now), now], rows).await {
             Err(error) if error.code == ErrorCode::ViewExpired => {}
@@ -67,7 +70,7 @@ pub async fn since(
     let written = rows
         .iter()
         .zip(is_restamped)
-        .filter(|((_, now), is_restamped)| **is_restamped || now.text_born.0 > at);
+        .filter(|((_, now), is_restamped)| **is_restamped || now.born.0.keyword > at);
     Ok(written.map(|((key, _), _)| (*key, Earlier::Unknown)).collect())
 }
 
@@ -101,34 +104,32 @@ async fn search(
 }
 
 async fn fields_within(services: &Services, whole: Span) -> Result<BTreeMap<DocKey, Earlier>, ApiError> {
-    let (mut spans, mut earlier) = (vec![whole], BTreeMap::new());
-    loop {
-        spans.retain(|span| !span.rows.is_empty());
-        if spans.is_empty() {
-            return Ok(earlier);
-        }
-        // A version's last commit is the start of a span that can't be halved.
-        let (mut shortest, mut longer) = (Vec::new(), Vec::new());
-        for span in spans {
+    let (mut spans, mut shortest) = (vec![whole], Vec::new());
+    while !spans.is_empty() {
+        let mut longer = Vec::new();
+        for span in spans.into_iter().filter(|span| !span.rows.is_empty()) {
             match span.middle(services) {
                 Some(middle) => longer.push((span, middle)),
                 None => shortest.push(span),
-            }
-        }
-        let mut found =
-            stream::iter(shortest).map(|span| fields_at_start(services, span)).buffered(LOOKS_AT_ONCE);
-        while let Some(rows) = found.try_next().await? {
-            for (key, fields) in rows {
-                match (earlier.entry(key).or_insert(Earlier::Fields(BTreeSet::new())), fields) {
-                    (Earlier::Fields(all), Some(fields)) => drop(all.insert(fields)),
-                    (all, _) => *all = Earlier::Unknown,
-                }
             }
         }
         let halves =
             stream::iter(longer).map(|(span, middle)| halve(services, span, middle)).buffered(LOOKS_AT_ONCE);
         spans = halves.try_concat().await?;
     }
+    // A version's last commit is the start of a span that can't be halved.
+    let mut found =
+        stream::iter(shortest).map(|span| fields_at_start(services, span)).buffered(EXPORTS_AT_ONCE);
+    let mut earlier = BTreeMap::new();
+    while let Some(rows) = found.try_next().await? {
+        for (key, fields) in rows {
+            match (earlier.entry(key).or_insert(Earlier::Fields(BTreeSet::new())), fields) {
+                (Earlier::Fields(all), Some(fields)) => drop(all.insert(fields)),
+                (all, _) => *all = Earlier::Unknown,
+            }
+        }
+    }
+    Ok(earlier)
 }
 
 async fn halve(services: &Services, span: Span, middle: Commit) -> Result<Vec<Span>, ApiError> {

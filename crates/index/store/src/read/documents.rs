@@ -18,7 +18,7 @@ use crate::{
     segment::{Location, Segment},
     store::with_index,
     table::{Document, Ordinal, Version},
-    view::{Halt, Pinned, Reader, Screened, are_in_step, check, texts_of},
+    view::{Halt, Pinned, Reader, Screened, are_in_step, check, texts_of, yields_to_earlier},
 };
 
 /// A read ends with the document that takes its content past this. The caller asks again for the rest.
@@ -246,7 +246,7 @@ impl Store {
                     sealed: document.sealed(&view.seals),
                     deleted: PerIndex::from_fn(|index| document.deleted(index, view.seals[index])),
                     held: held.map(|version| version.map(|it| it.revision())),
-                    text_born: Since(held.keyword.map(|it| it.born()).unwrap_or_default()),
+                    born: Since(held.map(|version| version.map(|it| it.born()).unwrap_or_default())),
                     stamps: held.map(|version| version.map(|it| it.stamp).unwrap_or_default()),
                 }
             };
@@ -356,8 +356,11 @@ impl Scoped<'_> {
             let snapshot = self.keyword.snapshot();
             let candidates = texts_of(&lock(), revision, view.at.keyword, &snapshot.retention);
             for (commit, text) in candidates {
-                if are_in_step(ordinal, (&Pinned::new(&self.keyword, commit).ok()?, text), (pinned, born)) {
+                let texts = Pinned::new(&self.keyword, commit).ok()?;
+                if are_in_step(ordinal, (&texts, text), (pinned, born)) {
                     return Some(!hides(Some(text)));
+                } else if !yields_to_earlier(ordinal, (&texts, text), (pinned, born)) {
+                    break;
                 }
             }
             Some(false)

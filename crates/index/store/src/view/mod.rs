@@ -29,7 +29,7 @@ use tidemark_requests::ReadError;
 use tidemark_segment::Stopped;
 use tidemark_vector::{DenseSegment, TokenSegment};
 pub use uncounted::WithheldRows;
-pub use vouching::{are_in_step, texts_of};
+pub use vouching::{are_in_step, texts_of, yields_to_earlier};
 pub use walls::{Screened, Screens};
 
 use crate::{

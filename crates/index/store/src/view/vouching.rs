@@ -3,7 +3,7 @@
 //! Vectors have no fields, and a caller may name any commits that are kept. So a text vouches only for what can be its own:
 //!
 //! - The vectors have the text's revision. Any other may be behind the wall, with a text that has yet to come or is long gone.
-//! - They are of that draft, since a correction can cross the wall within one revision. Vectors that [name](tidemark_core::TextHash)
+//! - They are of that draft, since a correction can cross the wall within one revision. Vectors that [name](TextHash)
 //!   a text must name this one. Others will do only if neither they nor the text were ever corrected.
 //!
 //! Level 7 has no hashes. There, neither may have been corrected after the other's commit was made.
@@ -14,7 +14,7 @@
 //! The second binds only what reads the vectors' values. A put of the same vectors ends it, so a list that it bound would gain a
 //! document which is not [new](super::since).
 
-use tidemark_core::{Commit, Index, Level, PerIndex, Revision, Timestamp, View};
+use tidemark_core::{Commit, Index, Level, PerIndex, Revision, TextHash, Timestamp, View};
 
 use super::{Pinned, Reader};
 use crate::{
@@ -36,6 +36,11 @@ impl<F> Pinned<F> {
     /// The time after which a correction in another index keeps a row from going with one of these.
     fn in_step_through(&self) -> Timestamp {
         if goes_by_hashes() { EVER } else { self.stamp.time }
+    }
+
+    fn named_text(&self, ordinal: Ordinal, born: Commit) -> Option<TextHash> {
+        let (segment, row) = goes_by_hashes().then(|| self.row(ordinal, born))?.ok()?;
+        segment.catalog.written.text_hash(row)
     }
 
     /// The segments in which vectors name their texts.
@@ -132,8 +137,7 @@ pub fn are_in_step<V>(
     (texts, text): (&Pinned<KeywordFormat>, Commit),
     (index, vectors): (&Pinned<V>, Commit),
 ) -> bool {
-    let named = || index.row(ordinal, vectors).ok().and_then(|(it, row)| it.catalog.written.text_hash(row));
-    match goes_by_hashes().then(named).flatten() {
+    match index.named_text(ordinal, vectors) {
         Some(hash) => texts.row(ordinal, text).is_ok_and(|(it, row)| it.format.text_hash(row) == hash),
         None => {
             !texts.is_corrected_after(index.in_step_through(), ordinal, text)
@@ -142,8 +146,19 @@ pub fn are_in_step<V>(
     }
 }
 
+/// Whether a text that is not in step with the vectors leaves it to the one before. An earlier text knows nothing of its
+/// correction, so from level 8 on only a hash can pair the two, and only at a commit from before that correction, as under a hold.
+pub fn yields_to_earlier<V>(
+    ordinal: Ordinal,
+    (texts, text): (&Pinned<KeywordFormat>, Commit),
+    (index, vectors): (&Pinned<V>, Commit),
+) -> bool {
+    !goes_by_hashes()
+        || index.named_text(ordinal, vectors).is_some()
+            && texts.is_corrected_after(index.stamp.time, ordinal, text)
+}
+
 /// The texts of a revision that a readable commit up to `at` holds, newest first. Each is the last such commit, and its birth.
-/// From level 8 on only the newest counts, since an earlier one knows nothing of its correction.
 pub fn texts_of(
     document: &Document,
     revision: Revision,
@@ -158,9 +173,6 @@ pub fn texts_of(
         let last = last.filter(|&last| text.revision() == revision && text.born() <= last);
         found.extend(last.map(|last| (last, text.born())));
         until = Commit(text.born().0 - 1);
-    }
-    if goes_by_hashes() {
-        found.truncate(1);
     }
     found
 }

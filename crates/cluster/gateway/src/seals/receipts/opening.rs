@@ -59,6 +59,16 @@ impl Cited {
         hits.chain(sources).collect()
     }
 
+    /// For the filing that a search of 0.6.0 or earlier began from. Rows that are no newer than the search's commits have
+    /// the revisions that it read, so the seal of an earlier one hides nothing.
+    fn recall_revisions(&mut self, standing: &Standing, searched_at: Commits) {
+        let read = |index| {
+            let is_as_old = (Commit(1)..=searched_at[index]).contains(&standing.born.0[index]);
+            standing.held[index].filter(|_| is_as_old).ok_or(())
+        };
+        self.revisions = PerIndex::try_from_fn(read).unwrap_or(self.revisions);
+    }
+
     fn fields(&self) -> &str {
         self.fields.as_ref().map_or("{}", Fields::json)
     }
@@ -184,7 +194,7 @@ impl Gateway {
         let _turn = turn.map_err(|_| overloaded("too many receipts are being opened"))?;
         let (contents, key) = read(self.env(), ring, request.receipt, wanted.deadline).await?;
         let list = || (Cited::all_of(&contents), contents);
-        let (cited, Contents { request, hits, stages, era, wall, findings, .. }) =
+        let (mut cited, Contents { request, hits, stages, era, wall, findings, .. }) =
             off_thread(self.env(), wanted.deadline, list).await?;
 
         let keys = &Vec::from_iter(cited.iter().map(|it| it.key));
@@ -199,6 +209,13 @@ impl Gateway {
         let is_own = key.losses.backup().is_none();
         let own_commit = stages.keyword.commit.0.checked_sub(views.numbering().offsets.keyword);
         let highest_stamp = own_commit.filter(|_| is_own).map(|own| PutStamp::before(Commit(own)));
+        if is_own && kept_through.values().all(Option::is_none) {
+            let searched_at = views.numbering().inner_commits(stages.map(|stage| stage.commit));
+            let sources = cited.iter_mut().zip(&standings).skip(hits.len());
+            for (source, standing) in sources.filter(|(source, _)| source.stamp.is_none()) {
+                source.recall_revisions(standing, searched_at);
+            }
+        }
         let case = Arc::new(Case { cited, orders, stages, kept_through, is_own, highest_stamp });
 
         let filter = reader.caller.key().filter().cloned();
@@ -274,5 +291,25 @@ impl Gateway {
             add_findings(&mut opened, findings, is_from_beyond);
         }
         Ok((opened, shown_sources))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::Since;
+
+    use super::*;
+
+    #[test]
+    fn a_source_of_unknown_revision_is_sealed_with_any_unless_its_rows_are_as_old_as_the_search() {
+        let all = |revision| PerIndex::from_fn(|_| Revision(revision));
+        // Level 7 tells no births.
+        for (born, revision) in [("4.5.6", 2), ("6.5.6", 1), ("4.5.7", 1), ("0.0.0", 1)] {
+            let held = all(2).map(|&it| Some(it));
+            let standing = Standing { held, born: Since(born.parse().unwrap()), ..Standing::default() };
+            let mut source = Cited { key: DocKey::of("doe"), revisions: all(1), fields: None, stamp: None };
+            source.recall_revisions(&standing, "5.5.6".parse().unwrap());
+            assert_eq!(source.revisions, all(revision), "{born}");
+        }
     }
 }

@@ -30,3 +30,32 @@ async fn a_list_loses_a_filing_that_moves_behind_the_wall_and_skips_no_other() {
     wall_off(0).await;
     ann.post("/v1/search", next).await.unwrap_err().assert(410, "view_expired", "earlier pages");
 }
+
+#[tokio::test]
+#[should_panic = "a group is skipped"]
+async fn a_sorted_list_of_groups_skips_none_when_a_filing_comes_back_from_behind_the_wall() {
+    let (cluster, _desk, ann) = with_walled_analyst().await;
+    let filing = |(rank, (matter, docket))| Filing {
+        fields: json!({"matter": matter, "docket": docket, "filed": rank}),
+        ..Filing::ranked(rank)
+    };
+    let places = [("M-1", "a"), ("M-1", "b"), ("M-1", "a")];
+    let session = cluster.load(&Vec::from_iter(places.into_iter().enumerate().map(filing))).await;
+    let hold = ann.post("/v1/holds", json!({"ttl_seconds": 600, "session": session})).await.unwrap();
+    let move_to = async |matter| {
+        let patch = json!({"op": "patch", "id": name(0), "revision": 1, "set": {"matter": matter}});
+        cluster.correct("keyword", vec![patch]).await;
+        let is_shown = async || ids(&ann.search(json!({})).await).contains(&name(0));
+        let has_moved = async || (is_shown().await == (matter == "M-1")).then_some(());
+        eventually("the move is searchable", has_moved).await;
+    };
+    move_to("M-7").await;
+    let request = json!({"filter": {}, "sort": {"filed": "asc"}, "collapse": "docket", "limit": 1, "timeout_ms": 30_000});
+    let first = ann.post("/v1/search", with(request.clone(), json!({"at": hold["at"]}))).await.unwrap();
+    assert_eq!(ids(&first), names([1]));
+    move_to("M-1").await;
+    match ann.post("/v1/search", with(request, json!({"cursor": first["cursor"]}))).await {
+        Ok(page) => assert!(ids(&page) == names([2]), "a group is skipped"),
+        Err(refusal) => refusal.assert(410, "view_expired", "earlier pages"),
+    }
+}

@@ -67,3 +67,25 @@ async fn vectors_pass_only_beside_the_text_that_they_name_or_if_nothing_was_corr
         );
     }
 }
+
+#[tokio::test]
+async fn a_hold_keeps_the_vectors_that_name_its_text_through_a_correction() {
+    let (cluster, _desk, ann) = with_walled_analyst().await;
+    let [plain, named, moved] = [0, 1, 2].map(Filing::ranked);
+    let (texts, vectors) = INDEXES.split_at(1);
+    put(&cluster, texts, &[(&plain, None), (&named, None), (&moved, None)]).await;
+    let first = [(&plain, None), (&named, Some(&*named.text)), (&moved, Some(&*moved.text))];
+    let session = put(&cluster, vectors, &first).await;
+    let hold = ann.post("/v1/holds", json!({"ttl_seconds": 600, "session": session})).await.unwrap();
+
+    let later = |it: &Filing| Filing { text: format!("{} as amended", it.text), ..it.clone() };
+    let walled = in_matter("M-7", later(&moved));
+    let session =
+        put(&cluster, texts, &[(&later(&plain), None), (&later(&named), None), (&walled, None)]).await;
+    assert_eq!(scored(&ann, &session).await, names([]));
+    for index in vectors {
+        let read = ann.read(index, json!({"ids": names(0..3), "at": hold["at"][index]})).await;
+        let revisions = [0, 1, 2].map(|place| read["documents"][place]["revision"].as_u64());
+        assert_eq!(revisions, [None, Some(1), None], "{index}");
+    }
+}
