@@ -107,7 +107,12 @@ class View:
             yield from matches.order(request, self.answer)
         if news or "sort" in request:
             return
-        sure = sure & ~walled.may_be_unscored(self.seals.model, self.record, self.states)
+        may_be_unscored, is_unscored = walled.unscored(
+            pool, self.seals.model, self.record, self.states, by_hashes=statistics is not None
+        )
+        sure = sure & ~may_be_unscored
+        for hit in self.answer["hits"] if walled.is_walled(self.record) else ():
+            yield "walls.shown", not is_unscored[number(hit["id"])], hit
         if "text" not in request and len(self.answer["hits"]) < request["candidates"]:
             shown = [number(hit["id"]) for hit in self.answer["hits"]]
             for doc in np.flatnonzero(sure & (self.seals.ever > self.seals.may_delete)).tolist():

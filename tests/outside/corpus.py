@@ -5,6 +5,7 @@ A version's content is one of a fixed pool. Documents sometimes share their cont
 """
 
 import base64
+import hashlib
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,6 +22,8 @@ DENSE_DIMS, TOKEN_DIMS, TOKEN_ROWS = 64, 32, 3
 PREFIX = "outside-"
 # Documents with a number that this divides are busy: they are few, and change often.
 BUSY_EVERY = 16
+# From level 8 on, the vectors of documents with a number that this divides name their text.
+NAMING_EVERY = 3
 # Citations, such as `3 U.S. 7`, have volumes and pages from 1 to this.
 VOLUMES = 4
 REPORTER = VOCABULARY
@@ -85,6 +88,8 @@ def unpacked(text: str, dims: int) -> Scores:
 class Pool:
     def __init__(self, seed: int, size: int) -> None:
         rng, self.size = np.random.default_rng(seed), size
+        # Whether the cluster took `text_sha256` from the start of the run.
+        self.names_texts = False
         self.lengths = np.clip(rng.lognormal(3.4, 0.7, size), 5, 400).astype(np.int64)
         self.starts = np.concatenate([[0], np.cumsum(self.lengths)])
         self.owners = np.repeat(np.arange(size), self.lengths)
@@ -129,6 +134,10 @@ class Pool:
             "fields": fields | {"docket": docket(doc, version % DRAFTS), "busy": doc % BUSY_EVERY == 0},
         }
 
+    def names_text(self, doc: Json) -> Json:
+        """Whether a document's vectors name their text. It also takes arrays."""
+        return (doc % NAMING_EVERY == 0) & self.names_texts
+
     def ops(self, index: str, changes: list[Change]) -> list[Json]:
         ops = []
         for change in changes:
@@ -136,6 +145,9 @@ class Pool:
                 ops.append({"op": "delete", "id": name(change.doc), "revision": change.delete})
             if change.put:
                 content = self.content(index, change.doc, change.version)
+                if index != "keyword" and self.names_text(change.doc):
+                    text = self.content("keyword", change.doc, change.version)["text"]
+                    content["text_sha256"] = hashlib.sha256(text.encode()).hexdigest()
                 ops.append({"op": "put", "id": name(change.doc), "revision": change.put} | content)
         return ops
 

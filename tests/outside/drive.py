@@ -15,6 +15,7 @@ from clerks import amend, rota
 from copies import Copies
 from corpus import INDEXES, PREFIX, Json, Pool
 from eraser import Eraser
+from events import HIDING_LEVEL
 from followers import SAVED, Follower
 from history import Client
 from run import Run, commits, merge, pinned
@@ -240,7 +241,8 @@ def main() -> None:
     }
     client = Client(options.url.split(","), secrets, options.ca, options.history, header)
     run = Run(client, Pool(**shape), [path.name for path in options.analyst_key_files])
-    run.insist("admin", "GET", "/v1/status", None, first_status=True)
+    status = run.insist("admin", "GET", "/v1/status", None, first_status=True)
+    run.pool.names_texts = status["answer"]["level"] >= HIDING_LEVEL
     run.copies = Copies(client) if options.copies else None
     writers = [Writer(run, index, number) for number in range(WRITERS_PER_INDEX) for index in INDEXES]
     load(run, writers, options.documents)

@@ -73,7 +73,7 @@ class Events:
 
     def hides_from_scores(self, record: Json) -> set[bool]:
         """Whether it was answered at level 8 or later. It has both values if either may be so."""
-        if self.first_level >= HIDING_LEVEL or may_differ(record):
+        if self.first_level >= HIDING_LEVEL:
             return {True}
         for it in self.upgrades:
             if it["level"] >= HIDING_LEVEL and it["start"] <= record["end"]:
@@ -82,7 +82,11 @@ class Events:
 
     def score_alike(self, first: Json, later: Json) -> bool:
         """Whether two searches at the same commits had the same statistics."""
-        is_same_level = may_differ(first) == may_differ(later)
+        # A search that the rise overtakes has the warning, and may still have the earlier level's scores.
+        is_surely_later = all(
+            may_differ(it) and self.hides_from_scores(it) == {True} for it in (first, later)
+        )
+        is_same_level = is_surely_later or not (may_differ(first) or may_differ(later))
         return is_same_level or self.first_level >= HIDING_LEVEL or "text" not in later["request"]
 
     def ends_cursor(self, previous: Json, record: Json) -> bool:

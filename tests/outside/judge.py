@@ -21,7 +21,7 @@ from answers import View
 from corpus import INDEXES, Flags, Json, Pool, number, version_of
 from counted import counted
 from erased import Erasures
-from events import Events
+from events import HIDING_LEVEL, Events
 from history import load
 from language import Texts
 from model import RETENTION_SECONDS, Model, State, Verdict, reported
@@ -69,6 +69,7 @@ class Judge:
         self.staleness = Staleness(self.model, None if header["wrong_clocks"] else header["wall_clock"])
         self.erasures = Erasures(self.model, records)
         self.events = Events(header["events"], records)
+        self.texts.pool.names_texts = self.events.first_level >= HIDING_LEVEL
         self.made_after: dict[tuple[str, int], float] = defaultdict(lambda: -math.inf)
         for record in records:
             for index, stage in reported(record).items():

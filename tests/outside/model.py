@@ -212,6 +212,9 @@ class Model:
         self.spread = list(deletes_by_erasures(records))
         self.acknowledged = Ledger(self.documents, batches, "acknowledged")
         self.sent = Ledger(self.documents, batches, "sent")
+        self.dated = {
+            index: Ledger(self.documents, own, "commit_time") for index, own in self.batches.items()
+        }
         self.saved, self.received, self.doubts, self.delete_commits = {}, {}, {}, {}
         for index, own in self.batches.items():
             spread = [batch for batch in self.spread if batch.index == index]

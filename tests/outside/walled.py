@@ -11,7 +11,7 @@ from functools import lru_cache
 
 import numpy as np
 from corpus import DRAFTS, INDEXES, LAST_DRAFT, Flags, Json, Numbers, Pool, number
-from model import Model, State, Verdict
+from model import Model, State, Verdict, seconds
 from run import Run, commits, numbers
 
 HIDDEN_COURT, FIRST_YEAR = 3, 2010
@@ -30,13 +30,23 @@ def passing(pool: Pool, key: str, places: Json) -> Flags:
     return passes
 
 
-def may_be_unscored(model: Model, record: Json, states: dict[str, State]) -> Flags:
-    """The corrected documents, if a search scores vectors. The driver's vectors name no text."""
-    flags = np.zeros(model.documents, bool)
-    if is_walled(record) and {"vector", "tokens"} & record["request"].keys():
-        for state in states.values():
-            flags |= state.versions % DRAFTS > 0
-    return flags
+def unscored(
+    pool: Pool, model: Model, record: Json, states: dict[str, State], by_hashes: bool
+) -> tuple[Flags, Flags]:
+    """The documents whose vectors a search may pass over for a correction, and those that it must."""
+    may, must = np.zeros((2, model.documents), bool)
+    scored = [index for key, index in (("vector", "dense"), ("tokens", "token")) if key in record["request"]]
+    if not is_walled(record) or not scored:
+        return may, must
+    oldest = min(seconds(stage["commit_time"]) for stage in record["answer"]["stages"].values())
+    for index in ("keyword", *scored):
+        versions = states[index].versions
+        # At level 7, a correction binds only until every index has a later commit.
+        is_recent = by_hashes or versions > model.dated[index].through(oldest).versions
+        may |= (versions % DRAFTS > 0) & is_recent
+        must |= versions != states["keyword"].versions
+    is_named = pool.names_text(np.arange(model.documents))
+    return np.where(is_named, must, may), is_named & must
 
 
 def moves(pool: Pool, model: Model, record: Json, doc: int, version: int) -> tuple[bool, bool]:

@@ -1,10 +1,12 @@
 //! A view that the caller makes up shows nothing of a sealed filing.
 
+use std::path::Path;
+
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde_json::{Value, json};
 use tidemark_core::Commits;
 
-use crate::harness::*;
+use crate::{harness::*, upgrades::unpack};
 
 /// The part of a cursor that anyone can compute for a query of their own, and its signature.
 fn parts(cursor: &Value) -> (String, String) {
@@ -35,6 +37,26 @@ async fn only_a_signed_cursor_is_ranked_under_earlier_seals() {
     }
     let page = resume(first["cursor"].clone()).await.unwrap();
     assert_eq!((ids(&page), &page["cut_at"], page.get("warnings")), (names([1]), &json!(3), None));
+}
+
+#[tokio::test]
+async fn at_level_7_an_unsigned_cursor_goes_on_only_with_a_list_that_no_seal_can_shift() {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored_level7/e40569f.tar.zst");
+    let (mut cluster, _turn) = unpack(&archive).await;
+    cluster.start_stopped().await;
+    let session = cluster.load(&ranked(0..3)).await;
+    for options in [json!({}), json!({"collapse": "docket"}), json!({"ranking": "legal"})] {
+        let search = with(json!({"sort": {"filed": "asc"}, "limit": 1, "session": session}), options.clone());
+        let cursor = &cluster.search(search.clone()).await["cursor"];
+        let second = cluster.search(with(search.clone(), json!({"cursor": cursor}))).await;
+        let unsigned = cluster.try_search(with(search, json!({"cursor": parts(cursor).0}))).await;
+        if options == json!({}) {
+            assert_eq!(ids(&unsigned.unwrap()), ids(&second));
+        } else {
+            unsigned.unwrap_err().assert(410, "view_expired", "did not sign");
+        }
+    }
+    cluster.kill_all().await;
 }
 
 #[tokio::test]
