@@ -14,6 +14,8 @@ Only the last was built. The others' costs are reasoned.
 | Any node in a later era stops the log | A recovery that was forced by mistake on one voter, with no shard, would stop a healthy cluster |
 | Each voter asks around, and serves only while its last round is under 3 s old | Chosen |
 
+A cut hides a recovery as a pause does, which [was missed at first](bugs/mended-cut-beside-old-shard-disk.md).
+
 A round costs one call for each other voter and each node that is down. The round after a start or a pause calls every node.
 
 One shard with an old disk, in a cluster of one shard, looks just like a recovery by mistake: the forced voter says no, and every shard says yes.

@@ -15,6 +15,8 @@
 //! A shard's yes is wrong if its disk is from before the recovery, or if it was named as switched off and runs. So a no outweighs
 //! any yes: each voter keeps asking around, and one that finds [its log replaced](is_replaced) confirms no write and answers no
 //! barrier. Nor does one that has not asked lately, as after a start or a pause.
+//!
+//! A cut hides a recovery as a pause does. So a voter that had no yes for a while asks around again before the next one counts.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -64,7 +66,8 @@ pub fn is_replaced(era: u64, answer: Follower, is_voter: bool, have_most_shards:
 struct Outlook {
     /// The logs of all eras below this have been replaced.
     replaced_below: u64,
-    good_until: Instant,
+    /// When that round began. None before the first.
+    asked: Option<Instant>,
 }
 
 /// Asks the shards, on behalf of one log node.
@@ -77,6 +80,10 @@ pub struct Fence {
     log_nodes: Arc<Mutex<BTreeSet<Address>>>,
     /// None on a node that does not ask around.
     outlook: Mutex<Option<Outlook>>,
+    /// When a shard or all the voters last said yes.
+    backed: Mutex<Instant>,
+    /// When they last did so after a long silence.
+    returned: watch::Sender<Instant>,
     shards: Mutex<KnownShards>,
     /// The shard that answered last is asked first.
     favourite: Mutex<Option<Address>>,
@@ -84,6 +91,9 @@ pub struct Fence {
 }
 
 impl Fence {
+    /// How long a round of asking counts. It is less than it takes to force a recovery, open it and seal.
+    pub const GOOD_FOR: Duration = Duration::from_secs(3);
+
     pub(crate) fn new(env: Env, rpc: Rpc, me: Address, log_nodes: Arc<Mutex<BTreeSet<Address>>>) -> Self {
         Self {
             env,
@@ -92,6 +102,8 @@ impl Fence {
             me,
             log_nodes,
             outlook: Mutex::default(),
+            backed: Mutex::new(Instant::now()),
+            returned: watch::Sender::new(Instant::now()),
             shards: Mutex::new(watch::channel(Some(BTreeSet::new())).1),
             favourite: Mutex::default(),
             wary_until: Mutex::new(Instant::now()),
@@ -116,14 +128,39 @@ impl Fence {
         self.detours.call(node, helpers, call, deadline).await.outcome
     }
 
-    /// Says that the logs of all eras below this one have been replaced, and that later ones may go on until then.
-    pub fn set_outlook(&self, replaced_below: u64, good_until: Instant) {
-        *self.outlook.lock() = Some(Outlook { replaced_below, good_until });
+    /// Says that the logs of all eras below this one have been replaced, and that later ones had not when the node `asked`.
+    pub fn set_outlook(&self, replaced_below: u64, asked: Option<Instant>) {
+        *self.outlook.lock() = Some(Outlook { replaced_below, asked });
+    }
+
+    /// Notes a yes from a shard or from every voter. After a long silence, it shuts the fence until the node has asked around.
+    pub fn note_backing(&self) {
+        let mut backed = self.backed.lock();
+        if backed.elapsed() >= Self::GOOD_FOR {
+            self.returned.send_replace(Instant::now());
+        }
+        *backed = Instant::now();
+    }
+
+    pub fn is_backed_since(&self, time: Instant) -> bool {
+        *self.backed.lock() > time
+    }
+
+    /// Lets a yes that comes within this time pass for one after no silence, since the node is asking everyone anyway.
+    pub fn expect_backing(&self, within: Duration) {
+        let lapses = Instant::now() + within;
+        *self.backed.lock() = lapses.checked_sub(Self::GOOD_FOR).unwrap_or_else(Instant::now);
+    }
+
+    /// Changes whenever a yes ends a long silence.
+    pub fn returns(&self) -> watch::Receiver<Instant> {
+        self.returned.subscribe()
     }
 
     /// Whether the node has lately asked around, and found no sign that the log of this era has been replaced.
     pub(crate) fn is_clear(&self, era: u64) -> bool {
-        self.outlook.lock().is_none_or(|it| era >= it.replaced_below && Instant::now() < it.good_until)
+        let is_fresh = |asked: Instant| asked >= *self.returned.borrow() && asked.elapsed() < Self::GOOD_FOR;
+        self.outlook.lock().is_none_or(|it| era >= it.replaced_below && it.asked.is_some_and(is_fresh))
     }
 
     pub fn set_shards(&self, shards: KnownShards) {
@@ -176,7 +213,10 @@ impl Fence {
             answers.extend(next.drain(..).map(ask));
             tokio::select! {
                 biased;
-                Some(shard) = answers.next() => return *self.favourite.lock() = Some(shard),
+                Some(shard) = answers.next() => {
+                    *self.favourite.lock() = Some(shard);
+                    return self.note_backing();
+                }
                 () = sleep(HEDGE) => {}
             }
         }

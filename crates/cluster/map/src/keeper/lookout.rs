@@ -1,30 +1,33 @@
 //! Asks other nodes whether a recovery has replaced this node's log, and tells the [fence](tidemark_consensus::Fence).
 //!
 //! A node that the map shows as up follows this log, so each round asks only the voters and the nodes that are down. The map may be
-//! out of date after a start or a pause, so all are asked then, and the fence stays shut until they have had time to answer.
+//! out of date after a start, a pause or a cut, so all are asked then, and the fence stays shut until they have had time to answer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
 
 use futures::future::join_all;
-use tidemark_consensus::is_replaced;
+use tidemark_consensus::{Fence, is_replaced};
 use tidemark_wire::{
     Address,
     fence::{Follower, WhichEra},
     map::{NodeState, Role},
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Keeper;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// For the round that the fence waits for. A node that is slower is heard in a later one.
 const FIRST_ROUND: Duration = Duration::from_millis(500);
-/// From a round's beginning. It outlasts the next round, and is less than it takes to force a recovery, open it and seal.
-const GOOD_FOR: Duration = Duration::from_secs(3);
+/// For the round after a cut. It outlasts an attempt to connect that the cut has swallowed, and leaves time for the next round.
+const ROUND_AFTER_CUT: Duration = Duration::from_millis(1500);
+/// A shard is asked in each round that has had no yes for this long.
+const VOTERS_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 struct Lookout {
@@ -47,24 +50,51 @@ struct Nodes {
 
 impl Keeper {
     pub(super) async fn look_out(self: Arc<Self>) {
-        let (mut lookout, mut good_until) = (Lookout::default(), Instant::now());
+        let (fence, mut lookout) = (self.voter.fence(), Lookout::default());
+        let (mut returns, mut was_cut) = (fence.returns(), false);
+        let mut asked = None;
+        let is_good = |asked: Option<Instant>| asked.is_some_and(|it| it.elapsed() < Fence::GOOD_FOR);
         loop {
-            let began = Instant::now();
-            let is_first = began >= good_until;
+            returns.mark_unchanged();
+            let (began, is_first) = (Instant::now(), was_cut || !is_good(asked));
             if is_first {
                 lookout.heard.clear();
             }
-            let replaced_below =
-                self.ask_around(&mut lookout, if is_first { FIRST_ROUND } else { ROUND }).await;
-            // A round that the node has slept through opens nothing.
-            if is_first || Instant::now() < good_until {
-                good_until = began + GOOD_FOR;
-            }
-            self.voter.fence().set_outlook(replaced_below, good_until);
-            if Instant::now() < good_until {
-                sleep_until(began + ROUND).await;
-            }
+            let patience = if was_cut {
+                ROUND_AFTER_CUT
+            } else if is_first {
+                fence.expect_backing(FIRST_ROUND + VOTERS_TIME);
+                FIRST_ROUND
+            } else {
+                ROUND
+            };
+            let round = async {
+                let replaced_below = self.ask_around(&mut lookout, patience).await;
+                // A round that the node has slept through opens nothing.
+                if is_first || is_good(asked) {
+                    asked = Some(began);
+                }
+                fence.set_outlook(replaced_below, asked);
+                if is_good(asked) {
+                    sleep_until(began + ROUND).await;
+                }
+            };
+            was_cut = tokio::select! {
+                biased;
+                _ = returns.changed() => true,
+                () = round => false,
+                never = self.seek_backing(began) => match never {},
+            };
         }
+    }
+
+    /// So a voter that only lacks a peer, and has no writes to confirm, does not take itself for cut off.
+    async fn seek_backing(&self, round_began: Instant) -> Infallible {
+        sleep(VOTERS_TIME).await;
+        if !self.voter.fence().is_backed_since(round_began) {
+            self.voter.fence().ask_shards(self.group.era(), &WhichEra).await;
+        }
+        std::future::pending().await
     }
 
     /// Returns an era below which every log has been replaced.
@@ -92,6 +122,10 @@ impl Keeper {
         if answers.values().any(|answer| answer.is_shard_of(era)) {
             self.client.note_shard_in(era);
         }
+        let agrees = |voter: &Address| answers.get(voter).is_some_and(|it| it.era == Some(era));
+        if nodes.shards.is_empty() || nodes.voters.intersection(&nodes.all).all(agrees) {
+            self.voter.fence().note_backing();
+        }
 
         let agreeing = answers.values().filter(|answer| answer.is_shard_of(era)).count();
         let silent = nodes.shards.iter().filter(|shard| !answers.contains_key(*shard)).count();
@@ -105,7 +139,11 @@ impl Keeper {
         let sure = answers.iter().filter(|it| shows(it, true));
         lookout.witnesses.extend(sure.map(|(node, answer)| (node.clone(), *answer)));
         if let Some(witness) = lookout.witnesses.keys().next().filter(|_| !had_witness) {
-            tracing::warn!(%witness, "a forced recovery has replaced this log, so it confirms no write and serves no search");
+            tracing::warn!(
+                %witness,
+                remedy = "adopt this node on the forced log. If every node that followed that log is lost for good, restart this log's voters",
+                "a forced recovery has replaced this log, so it confirms no write and serves no search"
+            );
         }
 
         // Nodes look for the forced log only once they are turned away. But if it is gone, its shards must be able to come back.
@@ -120,7 +158,13 @@ impl Keeper {
     async fn ask_eras(&self, nodes: Vec<&Address>, patience: Duration) -> BTreeMap<Address, Follower> {
         let deadline = Instant::now() + patience;
         let ask = async |node: &Address| {
-            Some((node.clone(), self.voter.fence().call(node, &WhichEra, deadline).await.ok()?))
+            let call = || self.voter.fence().call(node, &WhichEra, deadline);
+            let answer = match call().await {
+                // It may have waited for a connection that was begun during the cut.
+                Err(_) if patience == ROUND_AFTER_CUT => call().await,
+                answer => answer,
+            };
+            Some((node.clone(), answer.ok()?))
         };
         join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
     }

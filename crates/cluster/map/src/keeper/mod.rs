@@ -65,7 +65,7 @@ impl Keeper {
     ) -> Result<Arc<Self>, OpenError> {
         voter.follow(client.followed_era());
         voter.fence().set_shards(client.listed_shards());
-        voter.fence().set_outlook(0, Instant::now());
+        voter.fence().set_outlook(0, None);
         acquaintances::start(env, voter.clone(), client.clone()).await;
         let group = voter.host(GroupId::Map, MapState::default()).await?;
         client.note_opened(voter.cluster().map(|_| group.era()));

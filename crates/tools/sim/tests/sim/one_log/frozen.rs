@@ -365,6 +365,42 @@ async fn woken_voters_confirm_and_show_nothing_beside_a_shards_old_disk() {
     }
 }
 
+/// The voters ran all the time, and the cut is mended at each point of their rounds. The shard's link may be the first.
+#[tokio::test(start_paused = true)]
+async fn voters_that_were_cut_off_confirm_nothing_beside_a_shards_old_disk() {
+    for moment in 0..4 {
+        let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
+        let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+        sleep(seconds(10)).await;
+        let old_disk = cluster.bed.disk(&shards[0]).snapshot();
+        let lost = [logs[1].clone(), logs[2].clone(), client.address.clone()];
+        let others = cluster.all().into_iter().chain(["operator:1".into()]).filter(|it| !lost.contains(it));
+        for (one, other) in others.flat_map(|other| lost.iter().map(move |one| (one, other.clone()))) {
+            cluster.bed.network.cut(one, &other);
+            cluster.bed.network.cut(&other, one);
+        }
+        sleep(seconds(10)).await;
+        force_recovery(&cluster, &logs[0]).await.unwrap();
+        let forced = delete(&cluster.clients()[1], 1).await.unwrap();
+        return_with(&cluster, &shards[0], &old_disk);
+        let mend = async {
+            sleep(seconds(2) + moment * Duration::from_millis(250)).await;
+            for node in &lost {
+                cluster.bed.network.mend(node, &shards[0]);
+                cluster.bed.network.mend(&shards[0], node);
+            }
+            sleep(Duration::from_millis(200)).await;
+            cluster.bed.network.heal();
+        };
+        let seal = async |number: u64| {
+            sleep(number as u32 * Duration::from_millis(100)).await;
+            delete(&client, number).await.is_ok_and(|session| session.0.keyword < forced.0.keyword)
+        };
+        let (are_lost, ()) = tokio::join!(futures::future::join_all((2..60).map(seal)), mend);
+        assert!(!are_lost.contains(&true), "the replaced log confirmed a delete");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn woken_voters_confirm_nothing_beside_a_shard_that_was_said_to_be_off() {
     let story = beside_a_shard_that_was_said_to_be_off().await;
