@@ -148,8 +148,12 @@ pub(crate) fn set_voter_count(roster: &mut Roster, count: usize) -> Result<(), S
     {
         let voters = || roster.members().filter(|member| chosen.contains(&member.address));
         let crowding = |member: &Member| voters().filter(|voter| voter.zone == member.zone).count();
-        let leaving = voters()
-            .max_by_key(|member| (member.state == NodeState::Down, crowding(member), !is_fit(member)));
+        // Most of those that stay must be ready, whatever their zones, or the log would stop.
+        let is_unready = |member: &Member| member.state != NodeState::Ready;
+        let needs_votes = voters().filter(|voter| is_unready(voter)).count() > count / 2;
+        let leaving = voters().max_by_key(|it| {
+            (it.state == NodeState::Down, needs_votes && is_unready(it), crowding(it), !is_fit(it))
+        });
         let leaving = leaving.expect("there are more voters than wanted").address.clone();
         roster.node_mut(&leaving).outgoing = true;
         roster.voters_changing = true;

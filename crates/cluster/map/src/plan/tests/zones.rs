@@ -170,6 +170,18 @@ fn two_new_voters_come_from_different_zones() {
 }
 
 #[test]
+fn fewer_voters_keep_a_ready_majority_before_they_keep_their_zones() {
+    for (unready, kept) in [("b1 c1", "a1 a2 b1"), ("c1", "a1 b1 c1")] {
+        let mut cluster = Cluster::of_logs("a1 a2 a3 b1 c1", 5);
+        for name in unready.split(' ') {
+            cluster.roster.node_mut(&name.into()).member.state = NodeState::CatchingUp;
+        }
+        set_voter_count(&mut cluster.roster, 3).unwrap();
+        assert_eq!(cluster.chosen_voters(), kept);
+    }
+}
+
+#[test]
 fn voters_that_a_zone_would_take_with_it_are_a_shortfall() {
     for (names, is_short) in [
         ("a1 a2 a3 b1 c1", true),
