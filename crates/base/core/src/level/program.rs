@@ -1,5 +1,7 @@
 //! The levels that one program can speak.
 
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 
 use super::Level;
@@ -21,10 +23,16 @@ impl Program {
         if is_asked || cfg!(feature = "next-level") { Self::REHEARSAL } else { Self::RELEASE }
     }
 
+    /// A program whose level has yet to be released names it, so that a status tells it from the last release.
     pub fn version(self) -> &'static str {
-        match self.newest > Level::NEWEST {
-            true => concat!(env!("CARGO_PKG_VERSION"), "+next"),
-            false => env!("CARGO_PKG_VERSION"),
+        static UNRELEASED: LazyLock<String> =
+            LazyLock::new(|| format!("{}+level{}", env!("CARGO_PKG_VERSION"), Level::NEWEST.number()));
+        if self.newest > Level::NEWEST {
+            concat!(env!("CARGO_PKG_VERSION"), "+next")
+        } else if self.newest > Level::RELEASED {
+            &UNRELEASED
+        } else {
+            env!("CARGO_PKG_VERSION")
         }
     }
 
