@@ -16,7 +16,7 @@ A tester, a model that wrote none of them, tried these changes with real process
 | [Replaced voters confirmed deletes as their cut was mended](bugs/mended-cut-beside-old-shard-disk.md) | Fixed |
 | [Going down to three voters kept two whose disks failed](bugs/fewer-voters-keep-failing-ones.md) | Fixed |
 | Both programs called themselves 0.6.0, so the status hid which nodes were upgraded | An unreleased level is now part of the version |
-| The true voters stay stopped if a mistaken recovery's voter is lost for good. `force-recovery` then hangs, and refusals blame absent voters | Restarting them works, and is now in the runbook. Letting that word lapse would let a real second cluster serve |
+| The true voters stay stopped if a mistaken recovery's voter is lost for good. `force-recovery` then hangs, and refusals blame absent voters | Open. A restart and `trust-disks` end it, as the runbook now says. Letting that word lapse would let a real second cluster serve |
 
 ## The outside check
 

@@ -418,6 +418,19 @@ async fn woken_voters_confirm_nothing_beside_such_a_shard_while_all_that_know_ar
     story.assert_confirms_nothing().await;
 }
 
+/// An open bug: the voters rightly stay stopped, but the refusal blames absent voters.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refusal does not name the recovery")]
+async fn a_refusal_names_the_recovery_even_once_all_that_followed_it_are_lost() {
+    let story = beside_a_shard_that_was_said_to_be_off().await;
+    story.wake();
+    sleep(seconds(5)).await;
+    story.shards[1..].iter().chain(&story.logs[..1]).for_each(|node| story.cluster.kill(node));
+    sleep(seconds(15)).await;
+    let refusal = format!("{:?}", story.client.search(filings::query(0)).await.unwrap_err());
+    assert!(refusal.contains("forced recovery"), "the refusal does not name the recovery: {refusal}");
+}
+
 async fn beside_a_shard_that_was_said_to_be_off() -> Story {
     let (cluster, client) = loaded(Shape { gateways: 2, ..shape(3, 0) }).await;
     let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
