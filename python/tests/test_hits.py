@@ -138,7 +138,7 @@ def test_a_collapsed_pages_cursor_quotes_no_filing_that_was_sealed_after_the_fir
         next(pages)
         seal(url, "Doe, a minor")
         second, third = pages
-    assert [it for it in names if it.encode() in decoded(second.cursor)] == ["Evans"]
+    assert [it for it in names if it.encode() in decoded(second.cursor)] == []
     assert [[hit.id for hit in page.hits] for page in (second, third)] == [["Clark", "Evans"], ["Frank"]]
 
 
