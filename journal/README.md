@@ -262,6 +262,10 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Tests that 0.5.0 changed](changed-tests-of-0.5.0.md)
 - [Existing tests that changed](changed-tests.md)
 - [A second look at the console, the audit log and settling](second-look-at-the-console-and-audits.md)
+- [A second look at the check of briefs](second-look-at-briefs.md)
+- [A second look at the readers of PDF and Word files](second-look-at-import.md)
+- [A second look at the fence, the zones and the upgrade to level 8](second-look-at-the-fence-and-level-8.md)
+- [A second look at walls](second-look-at-walls.md)
 
 ## Suspicions
 

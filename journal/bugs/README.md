@@ -187,6 +187,10 @@ State that lived in one place was not carried to the next cluster, or was carrie
 - [The log of reads lacked the filing of `like`, and one that a refusal named](reads-missing-from-audit.md)
 - [With no gateway running, a restore opened the cluster before a late rule was swept](restore-without-gateway-opens-unswept.md)
 - [A gateway's first event was joined to a torn line](torn-log-line-joins-next-run.md)
+- [A copy of a backup hid that its follower had stopped](copied-backup-hides-stopped-follower.md)
+- [Each late follower added a copy of all deletes](late-follower-copies-all-deletes.md)
+- [A follower on S3 went on after its backup was gone](s3-follower-outlives-its-backup.md)
+- [A held-up follower took a seal out of a backup](second-follower-takes-seal-out.md)
 
 ## Two histories were taken for one
 
@@ -314,6 +318,7 @@ A node was called ready, or a copy safe, by a report that did not look at the di
 - [The last gateway said that it was safe to stop](last-gateway-safe-to-stop.md)
 - [A split or a drain left a partition in one zone](split-leaves-one-zone.md)
 - [The status named no shortfall when one zone had most of the voters](status-misses-crowded-voters.md)
+- [Going down to three voters kept two whose disks failed](fewer-voters-keep-failing-ones.md)
 
 ## A split met another change
 
@@ -354,6 +359,7 @@ A full disk or table stopped the very work that would have freed it. See [the re
 - [Puts were refused while two thirds of a shard's disk were free](waiting-vectors-count-thrice.md)
 - [While the shards' disks were full, a new shard could not join](full-disks-keep-shard-out.md)
 - [One shard's full disk stopped every erasure from finishing](full-shard-blocks-erasure.md)
+- [A migrating shard asked for the room of its next file only](migration-understates-lacking-disk.md)
 
 ## Work, memory or input had no bound
 
@@ -432,6 +438,7 @@ A fixed timeout, or a retry that began again from nothing, never succeeded under
 - [A leader that could not reach the shards confirmed no write](leader-cut-from-shards.md)
 - [Moved shards and an emptied voter waited for each other](moved-shards-and-emptied-voter.md)
 - [Under a steady lag of 7 s, nothing could be settled or exported](settling-never-ends-under-lag.md)
+- [Frequent calls of `erase` erased nothing](each-erase-restarts-the-last.md)
 
 ## Erasure missed a place
 
@@ -445,6 +452,9 @@ Sealed content survived somewhere that was thought to have none. See [erasure](.
 - [One failed removal stopped every later erasure](failed-removal-blocks-erasure.md)
 - [Nodes were ready with erased content](ready-with-erased-content.md)
 - [A sorted page's receipt gave out a field of a sealed filing](receipt-cursor-shows-sealed-field.md)
+- [An erasure counted no withheld filing while a draft was on disk](erasure-forgets-stored-draft.md)
+- [An erasure left the id in a doubt of 0.5.0](erasure-keeps-id-of-old-doubt.md)
+- [0.5.0's wait for an erasure succeeded with withheld text stored](old-clients-miss-withheld-filings.md)
 
 ## An error was dropped or misnamed
 
@@ -584,6 +594,9 @@ Markup joined or split words, or hid text that import then stored. See [harmless
 - [Word's numbered headings were dropped or changed](word-numbered-headings-lost.md)
 - [Raised digits changed a Word file's numbers](word-raised-digits-joined.md)
 - [Footnotes' calls in XML broke phrases](xml-calls-broke-phrases.md)
+- [A wide OCR word dropped its neighbours](a-wide-ocr-word-dropped-its-neighbours.md)
+- [Three plain kinds of PDF page were misread](plain-pdf-pages-misread.md)
+- [Word's numbers were changed by the reader](word-numbers-changed-by-the-reader.md)
 
 ## Equal values were spelled differently
 
@@ -691,6 +704,11 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A read was older than the `changes` or the receipt before it](changes-leave-the-session-behind.md)
 - [Ctrl-C could leave a Python client hanging for ever](ctrl-c-locks-a-python-client.md)
 - [`mcp` never answered some calls, and rounded long numbers](mcp-drops-calls-and-rounds-numbers.md)
+- [A cross between brackets was dropped](a-cross-between-brackets-dropped.md)
+- [A damaged model in the cache kept a gateway down](damaged-model-cache.md)
+- [A form's formatted values were misjudged](formatted-form-values-misjudged.md)
+- [A correction took a walled analyst's vectors from under her hold](hold-loses-named-vectors.md)
+- [Replaced voters confirmed deletes as their cut was mended](mended-cut-beside-old-shard-disk.md)
 
 ## A check took what it had not read for a match
 
@@ -724,6 +742,10 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A wrong year or page passed in several common forms](check-skips-year-or-page.md)
 - [A short name in marks was tested as a quotation](check-tests-short-name-as-quotation.md)
 - [A footer of four lines broke each page's last sentence](long-footer-breaks-page.md)
+- [Brackets could put one noun in the place of another](check-lets-brackets-swap-nouns.md)
+- [Some block quotations in a PDF file were not seen](check-misses-blocks-in-pdf.md)
+- [A false quotation of a case passed as another source](check-takes-case-quotation-for-other-source.md)
+- [A middle initial bore out an invented name](check-takes-initial-for-a-word.md)
 
 ## A hidden filing showed by a side door
 
@@ -736,6 +758,7 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A token with no filter saw everything](token-without-filter-sees-everything.md)
 - [A wall around `M-7` showed `m-7`](wall-shows-other-spellings.md)
 - [A walled draft's vectors gave its text](walled-drafts-vectors.md)
+- [A `like` receipt of 0.6.0 lost its hits to a seal from before it](old-like-receipt-loses-its-hits.md)
 
 ## The console kept or showed the wrong thing
 
