@@ -51,6 +51,24 @@ impl Numbering {
         self.outer(index, inner) < outer && self.steps[index].next_after(inner) == Some(inner.next())
     }
 
+    /// A writer whose stamp comes late subtracts from it, and can't know of a step on the way. This counts on from the step's
+    /// other side, as if it were not there. The numbers of a lost history lie at the bottom of the step, and stay as they are.
+    pub fn counted_back(&self, index: Index, outer: Commit) -> Commit {
+        /// A day's commits at their fastest.
+        const MOST_SET_BACK: u64 = 1 << 22;
+        if !self.is_stepped_over(index, outer) {
+            return outer;
+        }
+        let before = self.inner(index, outer);
+        let above_bottom = outer.0 - self.outer(index, before).0;
+        match self.outer(index, before.next()).0.checked_sub(outer.0) {
+            Some(below_top) if below_top < above_bottom.min(MOST_SET_BACK) => {
+                self.outer(index, Commit(before.next().0.saturating_sub(below_top).max(1)))
+            }
+            _ => outer,
+        }
+    }
+
     /// Lifts the stamps from the inner commit `first` on, by the first later step that is `least` long, if there is one.
     pub fn lift(&self, index: Index, first: Commit, least: u64) -> Option<Lift> {
         let (stretches, step) = self.steps[index].until_step(first, least)?;
@@ -153,6 +171,13 @@ mod tests {
     fn a_number_that_was_stepped_over_names_the_unused_one_before_the_step() {
         let inner = |outer: u64| after_steps(2).inner(INDEX, Commit(1_000_000 + outer)).0;
         assert_eq!([8, 10, 1009, 1010, 1020, 2020, 9000].map(inner), [8, 9, 9, 10, 19, 20, 7000]);
+    }
+
+    #[test]
+    fn a_stamp_that_was_set_back_into_a_step_is_counted_on_past_it() {
+        let back = |outer: u64| after_steps(2).counted_back(INDEX, Commit(1_000_000 + outer)).0 - 1_000_000;
+        assert_eq!([2020, 2019, 2015, 2008, 1900].map(back), [2020, 1019, 1015, 8, 1]);
+        assert_eq!([8, 12, 1015, 1025].map(back), [8, 12, 1015, 1025]);
     }
 
     #[test]

@@ -93,8 +93,9 @@ impl Stamper {
                 newest()
             )));
         }
-        // A restore or a lost history may have brought higher stamps than one from before it.
         let numbering = self.views.numbering();
+        let commit = numbering.counted_back(index, commit);
+        // A restore or a lost history may have brought higher stamps than one from before it.
         let inner = numbering.inner(index, commit);
         let beats_through = if inner < numbering.steps[index].last() { Commit::ZERO } else { inner };
         Ok(Stamp { value: PutStamp::at(commit), is_writers: true, beats_through })
