@@ -36,7 +36,7 @@ pub enum Error {
 
 impl Error {
     /// After an unanswered attempt, no refusal means that nothing was saved.
-    pub(crate) fn after_unanswered(self, attempts: u32) -> Self {
+    pub fn after_unanswered(self, attempts: u32) -> Self {
         if attempts > 0 && !self.outcome_unknown() { Self::InDoubt(self.into()) } else { self }
     }
 

@@ -9,9 +9,9 @@ use tokio::time::Instant;
 use crate::{Client, Error, Request, deliver::Pauses};
 
 impl Client {
-    /// [`Client::patch_from`], for one batch that begins now.
+    /// [`Client::patch_from`], for one whole batch that begins now.
     pub async fn patch(&self, ops: Vec<Op>, patience: Duration) -> Result<WriteResponse, Error> {
-        self.patch_from(self.stamp_for_patches(patience).await?, ops, patience).await
+        self.patch_from(self.stamp_for_patches(patience).await?, ops, false, patience).await
     }
 
     /// One stamp serves any number of batches, if they are of different filings. Take it before their content is read.
@@ -29,10 +29,14 @@ impl Client {
     /// has been changed since `first_stamp` is left out, and listed in `lost`.
     ///
     /// It takes a new stamp when another writer has come between. The first still guards the fields.
+    ///
+    /// A batch is saved only if none of its filings is written between its stamp and its commit, and that time grows with their
+    /// writes since `first_stamp`. So if the caller `can_split` it, a second `needs_stamp` is returned.
     pub async fn patch_from(
         &self,
         first_stamp: Commit,
         ops: Vec<Op>,
+        can_split: bool,
         patience: Duration,
     ) -> Result<WriteResponse, Error> {
         let mut pauses = Pauses::until(Instant::now() + patience);
@@ -44,8 +48,10 @@ impl Client {
                 }
                 self.call_counting(&Request::write(Index::Keyword, &batch), &mut failed).await
             };
-            let error = match attempt.await {
-                Err(error) if error.code() == Some(ErrorCode::NeedsStamp) => {
+            let outcome = attempt.await;
+            let may_restamp = !can_split || batch.first_stamp.is_none();
+            let error = match outcome {
+                Err(error) if error.code() == Some(ErrorCode::NeedsStamp) && may_restamp => {
                     (batch.stamp, batch.first_stamp) = (None, Some(first_stamp));
                     error
                 }

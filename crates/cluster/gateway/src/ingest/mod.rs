@@ -13,6 +13,7 @@ mod patch;
 mod precedence;
 mod prepare;
 mod queue;
+mod recent_searches;
 mod save;
 mod stamping;
 mod trickle;

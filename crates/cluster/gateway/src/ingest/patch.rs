@@ -9,7 +9,7 @@
 //!
 //! Its writer may send it again with a new stamp, and name the first. The new stamp is needed to put it in order with the others.
 //!
-//! No attempt replaces a field that has [changed](earlier_fields) since the first stamp's commit, even if it was set back.
+//! No attempt replaces a field that has [changed](super::earlier_fields) since the first stamp's commit, even if it was set back.
 
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
     SUBMIT_TIMEOUT,
-    earlier_fields::{self, Earlier},
+    earlier_fields::Earlier,
     edits::{Patch, Patches, changes_again},
     held::{LONGEST_WAIT, export},
 };
@@ -81,15 +81,18 @@ pub async fn resolve<'a>(
         .pinned(&wanted, |pin| async move { read(&pin, &patches.all, &ingest.patch_room).await })
         .await?;
     let are_later = is_later(services, stamp, &held.standings).await?;
-    let first = patches.first_stamp.unwrap_or(stamp.commit());
+    refuse_if_too_old(services, patches, &held.puts, &are_later, stamp).await?;
+    let first = patches.first_stamp.map(|first| views.numbering().counted_back(Index::Keyword, first));
+    let first = first.unwrap_or(stamp.commit());
     let mut is_restamped = is_later(services, PutStamp::at(first), &held.standings).await?;
     is_restamped.iter_mut().for_each(|it| *it = !*it);
-    let earlier = earlier_fields::since(services, first, held.at, &held.standings, &is_restamped).await?;
+    let search =
+        ingest.recent_searches.since(services, first, held.at, &held.standings, &is_restamped).await?;
     let (rows, patches) = (held.puts, patches.clone());
     let work = move || {
         let (mut puts, mut overtaken) = (Vec::new(), Vec::new());
         for ((patch, row), is_later) in patches.all.iter().zip(rows).zip(are_later) {
-            match patched(patch, row, stamp, is_later, earlier.get(&patch.key))? {
+            match patched(patch, row, stamp, is_later, search.earlier.get(&patch.key))? {
                 Outcome::Put(put) => puts.push(put),
                 Outcome::Overtaken if patches.first_stamp.is_some() => overtaken.push(patch.id.clone()),
                 Outcome::Overtaken => return Err(needs_stamp(patch)),
@@ -100,6 +103,27 @@ pub async fn resolve<'a>(
     };
     let (puts, overtaken) = ingest.env.run(ingest.lane_for_puts(Index::Keyword), work).await?;
     Ok(Patched { puts, overtaken, ..held })
+}
+
+/// Spares a batch that needs a new stamp in any case the search for earlier fields.
+async fn refuse_if_too_old(
+    services: &Services,
+    patches: &Arc<Patches>,
+    rows: &[Put],
+    are_later: &[bool],
+    stamp: PutStamp,
+) -> Result<(), ApiError> {
+    if !are_later.contains(&false) {
+        return Ok(());
+    }
+    let (ingest, patches) = (&services.ingest, patches.clone());
+    let newer = Vec::from_iter((0..rows.len()).filter(|&at| !are_later[at]).map(|at| (at, rows[at].clone())));
+    let work = move || {
+        newer
+            .into_iter()
+            .try_for_each(|(at, row)| patched(&patches.all[at], row, stamp, false, None).map(drop))
+    };
+    ingest.env.run(ingest.lane_for_puts(Index::Keyword), work).await
 }
 
 /// For each row, whether this stamp is above its own.

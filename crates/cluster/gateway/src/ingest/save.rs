@@ -18,6 +18,7 @@ use super::{
     held::LookUps,
     patch::PatchRoom,
     queue::{Queues, Unsaved},
+    recent_searches::RecentSearches,
     stamping::Stamper,
     trickle::Trickle,
 };
@@ -40,6 +41,7 @@ pub struct Ingest {
     pub stamper: Stamper,
     pub look_ups: PerIndex<LookUps>,
     pub patch_room: PatchRoom,
+    pub recent_searches: RecentSearches,
     pub sweeps: Sweeps,
     queues: PerIndex<Queues>,
     backlog: Backlog,
@@ -68,6 +70,7 @@ impl Ingest {
             stamper,
             look_ups: PerIndex::default(),
             patch_room: PatchRoom::default(),
+            recent_searches: RecentSearches::default(),
             sweeps: Sweeps::default(),
             queues,
             backlog: Backlog::default(),

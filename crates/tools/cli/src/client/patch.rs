@@ -227,7 +227,7 @@ async fn stored_name(client: &Client, written: &str) -> Result<String> {
     Ok(if is_imported { imported } else { written.into() })
 }
 
-/// Sends a batch in parts if its filings are too large together.
+/// Sends a batch in parts if its filings are too large together, or are written too often.
 async fn save(
     client: &Client,
     stamp: Commit,
@@ -236,19 +236,28 @@ async fn save(
     report: &Mutex<Report>,
 ) -> Result<(), Error> {
     let filings = Vec::from_iter(ops.chunk_by(|one, other| one.id == other.id));
-    let (mut rest, mut size) = (&filings[..], filings.len());
+    let (mut rest, mut size, mut most, mut unanswered) = (&filings[..], filings.len(), filings.len(), 0);
     while !rest.is_empty() {
         let (part, later) = rest.split_at(size.min(rest.len()));
-        match client.patch_from(stamp, part.concat(), patience).await {
-            Err(error) if error.status() == Some(413) && part.len() > 1 => size = part.len() / 2,
+        let can_split = part.len() > 1;
+        match client.patch_from(stamp, part.concat(), can_split, patience).await {
+            Err(error)
+                if can_split
+                    && (error.status() == Some(413) || error.code() == Some(ErrorCode::NeedsStamp)) =>
+            {
+                unanswered += u32::from(error.outcome_unknown());
+                size = part.len() / 2;
+                most = if error.status() == Some(413) { size } else { most };
+            }
             saved => {
-                let (saved, mut report) = (saved?, report.lock());
+                let saved = saved.map_err(|error| error.after_unanswered(unanswered))?;
+                let mut report = report.lock();
                 let taken = part.iter().filter(|ops| !saved.lost.contains(&ops[0].id));
                 report.patched += taken.map(|ops| ops.len() as u64).sum::<u64>();
                 report.lost.extend(saved.lost);
                 report.withheld.extend(saved.withheld);
                 report.session = report.session.merge(saved.session);
-                rest = later;
+                (rest, size) = (later, most.min(2 * size));
             }
         }
     }

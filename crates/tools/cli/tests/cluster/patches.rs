@@ -1,6 +1,6 @@
 //! The op `patch`, and `tidemark patch`.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -14,6 +14,7 @@ use crate::{
     analyst::{Desk, assert_says},
     crowding::{LOOK_UP_TIMEOUT, READ_TIMEOUT},
     harness::*,
+    imports::proxy_after,
 };
 
 async fn stamp(gateway: &Gateway) -> Value {
@@ -99,6 +100,32 @@ async fn a_patch_sees_a_change_of_its_field_that_has_an_older_stamp_or_was_set_b
     for (rank, court) in [json!("corrected"), before, json!("late")].into_iter().enumerate() {
         assert_eq!(held(&cluster, rank).await["fields"]["court"], court);
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_is_sent_again_sees_the_changes_from_before_and_after_its_last_attempt() {
+    let cluster = Cluster::start().await;
+    cluster.load(&ranked(0..3)).await;
+    let first = stamp(&cluster).await;
+    let set_and_unset = async |rank| {
+        set(&cluster, rank, json!({"status": "for a while"})).await.unwrap();
+        let unset = json!([op(rank, json!({"unset": ["status"]}))]);
+        send(&cluster, &stamp(&cluster).await, unset).await.unwrap();
+    };
+    let ops = [0, 1, 2].map(|rank| op(rank, json!({"set": {"status": "late"}})));
+    set_and_unset(0).await;
+    // This one searches, and then fails over a field's name.
+    let mut failing = ops.clone();
+    failing[2] = op(2, json!({"set": {"COURT": "ca1"}}));
+    let attempt = async |ops| {
+        cluster
+            .try_write("keyword", json!({"ops": ops, "stamp": stamp(&cluster).await, "first_stamp": first}))
+            .await
+    };
+    attempt(failing).await.unwrap_err().assert(400, "invalid_request", "COURT");
+    set_and_unset(1).await;
+    assert_eq!(attempt(ops).await.unwrap()["lost"], json!(names([0, 1])));
+    assert_eq!(held(&cluster, 2).await["fields"]["status"], "late");
 }
 
 #[tokio::test]
@@ -230,6 +257,28 @@ async fn the_command_reads_names_and_values_as_import_does_and_names_the_withhel
     let said = desk.run(&cluster, "patch --where docket>=0 --set status=shut --yes").await.unwrap_err();
     assert_says(&said, &["1 filing that can't be patched while withheld", &format!("{:?}", name(1))]);
     assert_eq!(held(&cluster, 0).await["fields"]["status"], "shut");
+}
+
+#[tokio::test]
+async fn the_command_splits_a_batch_whose_filings_are_written_too_often() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    cluster.load(&ranked(0..4)).await;
+    // Another writer patches the last filing after each new stamp, until the first is patched.
+    let other = Arc::new(Gateway::new(cluster.url.clone()));
+    let disturb = move |path: &str| {
+        let (other, is_write) = (other.clone(), path.ends_with("/write"));
+        async move {
+            if is_write && held(&other, 0).await["fields"]["status"].is_null() {
+                set(&other, 3, json!({"other": stamp(&other).await})).await.unwrap();
+            }
+        }
+    };
+    let proxy = proxy_after(&cluster, disturb).await;
+    let ids = names(0..4).join(" ");
+    desk.run(&proxy, &format!("patch {ids} --revision 1 --set status=shut --patience 30s")).await.unwrap();
+    for rank in 0..4 {
+        assert_eq!(held(&cluster, rank).await["fields"]["status"], "shut");
+    }
 }
 
 #[tokio::test]
