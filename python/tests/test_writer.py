@@ -17,7 +17,7 @@ import tidemark
 from tidemark import ApiError, Client, Delete, NotSaved, Put, TidemarkError, Unreachable
 
 NOON = datetime(2027, 1, 5, 12, tzinfo=UTC)
-CODES = {400: "invalid_request", 429: "index_lagging", 503: "unavailable"}
+CODES = {400: "invalid_request", 409: "needs_stamp", 429: "index_lagging", 503: "unavailable"}
 
 
 class Gateway(BaseHTTPRequestHandler):
@@ -207,6 +207,14 @@ def test_nor_does_a_refusal_of_a_retry(gateway, way):
         else:
             gateway.client.patch([tidemark.Patch("a", 1, set={"status": "closed"})])
     assert (raised.value.status, raised.value.transient, len(gateway.seen)) == (503, False, 2)
+
+
+def test_patches_whose_filings_are_written_too_often_go_in_smaller_batches(gateway, monkeypatch):
+    monkeypatch.setattr("tidemark._calls.PATCHED_AT_ONCE", 4)
+    gateway.script = [409] * 7
+    gateway.client.patch([tidemark.Patch(id, 1, set={"status": "closed"}) for id in "abcdefgh"])
+    sent = ["".join(ids) for _, ids, _ in gateway.seen]
+    assert sent == ["abcd"] * 2 + ["ab"] * 2 + ["a"] * 4 + ["bc", "defg", "h"]
 
 
 def test_a_key_is_trimmed_and_never_shown(gateway):

@@ -291,7 +291,7 @@ class Calls:
         by_id: dict[str, list[tuple[Patch, bytes]]] = {}
         for patch in patches:
             by_id.setdefault(patch.id, []).append((patch, encode_patch(patch)))
-        filings, start, size = list(by_id.values()), 0, PATCHED_AT_ONCE
+        filings, start, size, most = list(by_id.values()), 0, PATCHED_AT_ONCE, PATCHED_AT_ONCE
         withheld: list[WithheldPut] = []
         lost: list[str] = []
         # The filings before this one were in a batch that may have been saved.
@@ -300,18 +300,20 @@ class Calls:
             ops = [op for filing in batch for _, op in filing]
             pauses = Pauses(patience, start < doubted_until)
             try:
-                saved = yield from self._patch_batch(ops, first_stamp, pauses)
+                saved = yield from self._patch_batch(ops, first_stamp, pauses, len(batch) > 1)
             except TidemarkError as error:
-                if not (isinstance(error, ApiError) and error.status == 413 and len(batch) > 1):
+                is_too_large = isinstance(error, ApiError) and error.status == 413
+                if len(batch) == 1 or not (is_too_large or _needs_stamp(error)):
                     error.add_note(f"the first {start} filings are dealt with, and ops[0] is of the next")
                     pauses.raise_if_in_doubt(error)
                     raise
                 doubted_until = max(doubted_until, start + len(batch) * pauses.is_in_doubt)
                 size = len(batch) // 2
+                most = size if is_too_large else most
                 continue
             withheld += saved.withheld
             lost += saved.lost
-            start += len(batch)
+            start, size = start + len(batch), min(2 * size, most)
         if lost:
             raise NotSaved(
                 f"these patches have lost to a change that came after the call began: {lost[:10]}, "
@@ -332,8 +334,11 @@ class Calls:
                 start = start._replace(is_late=True)
                 yield pauses.after(error)
 
-    def _patch_batch(self, batch: list[bytes], first_stamp: int, pauses: Pauses) -> Call[Saved]:
-        """Takes a new stamp when another writer has come between. The first still guards the fields."""
+    def _patch_batch(self, batch: list[bytes], first_stamp: int, pauses: Pauses, can_split: bool) -> Call[Saved]:
+        """Takes a new stamp when another writer has come between. The first still guards the fields.
+
+        A large batch may never find a quiet moment, so one that can be split takes only one new stamp.
+        """
         stamps, is_overtaken = {"stamp": first_stamp}, False
         while True:
             try:
@@ -342,7 +347,7 @@ class Calls:
                     stamps, is_overtaken = {"stamp": stamp, "first_stamp": first_stamp}, False
                 return (yield from self.write_encoded("keyword", batch, **stamps))
             except TidemarkError as error:
-                if isinstance(error, ApiError) and error.code == "needs_stamp":
+                if _needs_stamp(error) and not (can_split and "first_stamp" in stamps):
                     is_overtaken = True
                 elif not error.transient:
                     raise
@@ -656,6 +661,10 @@ def _first_result(latest: Json, awaited: int) -> Json:
 
 def _never_left(error: BaseException) -> bool:
     return isinstance(error.__cause__, httpx.ConnectError | httpx.ConnectTimeout)
+
+
+def _needs_stamp(error: TidemarkError) -> bool:
+    return isinstance(error, ApiError) and error.code == "needs_stamp"
 
 
 def _may_have_acted(error: BaseException) -> bool:
