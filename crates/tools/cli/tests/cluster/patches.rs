@@ -162,11 +162,19 @@ async fn patches_and_corrections_that_meet_lose_nothing_unreported() {
 
 #[tokio::test]
 async fn no_field_goes_back_while_nodes_fail() {
-    let mut cluster = Cluster::start().await;
+    // Once its first commit has expired, a patch loses to any write.
+    let retention_ms = 3 * PATIENCE.as_millis() as u64;
+    let mut cluster =
+        Cluster::start_with(tidemark_wire::map::Settings { retention_ms, ..SETTINGS }, |_| {}).await;
     cluster.load(&ranked(0..1)).await;
     let (urls, reader, is_over) = (cluster.local.urls(), Gateway::new(cluster.url.clone()), Cell::new(false));
+    let clients = [(); 3].map(|()| Client::new(&ClientOptions::new(&urls)).unwrap());
+    // A client that knows no commit would set a late stamp back to before the filing was put, and lose to that put.
+    for client in &clients {
+        client.stamp_for_patches(PATIENCE).await.unwrap();
+    }
     let count_up = async |writer: usize| {
-        let (client, field) = (Client::new(&ClientOptions::new(&urls)).unwrap(), format!("field-{writer}"));
+        let (client, field) = (&clients[writer], format!("field-{writer}"));
         let mut saved = 0;
         for value in 1.. {
             let set = Fields::from_value(&json!({&field: value})).unwrap();
