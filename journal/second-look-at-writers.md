@@ -16,13 +16,15 @@ A tester, a model, read the fixes of stamps, patches, sessions, `mcp` and vector
 Encoding a filing again after a patch breaks no promise: the vectors are its text's, and the watermark shows the wait. It does cost a whole encoding for a patch of the whole library.
 
 ## Rough times
-Single runs on a busy machine, a debug build against 0.6.0's release build. Python's puts, a file's import and requests were not compared.
+Single runs on a busy machine, a debug build against 0.6.0's release build. So the counts of writes say more than the times.
 
-| 2,000 filings | 0.6.0 | Now |
+| Job | 0.6.0 | Now |
 | --- | --- | --- |
-| A piped import with vectors | 0.7 s | 0.9 s |
-| `patch --where` | 0.2 s | 0.2 to 0.6 s |
-| A patch that began 15 s earlier, beside 70 writes a second | 4.3 s | 3.8 s |
+| A file of 20,000 filings with vectors | 1.5 s, 54 writes, 26 commits | 2.2 s, 48, 27 |
+| The same through a pipe | 1.5 s, 50, 21 | 2.3 s, 50, 28 |
+| A patch of 20,000 | 1.0 s, 21, 20 | 1.9 s, 21, 25 |
+| 100 Python calls of 100 puts | 4.3 s, 200, 201 | 4.5 s, 200, 201 |
+| A patch of 2,000 that began 15 s earlier, beside 70 writes a second | 4.3 s | 3.8 s |
 
 ## The changed tests
 | Test | Verdict |

@@ -283,7 +283,7 @@ async fn the_command_splits_a_batch_whose_filings_are_written_too_often() {
     };
     let proxy = proxy_after(&cluster, disturb).await;
     let ids = names(0..4).join(" ");
-    desk.run(&proxy, &format!("patch {ids} --revision 1 --set status=shut --patience 30s")).await.unwrap();
+    desk.run(&proxy, &format!("patch {ids} --revision 1 --set status=shut")).await.unwrap();
     for rank in 0..4 {
         assert_eq!(held(&cluster, rank).await["fields"]["status"], "shut");
     }
