@@ -334,7 +334,9 @@ class Calls:
                 start = start._replace(is_late=True)
                 yield pauses.after(error)
 
-    def _patch_batch(self, batch: list[bytes], first_stamp: int, pauses: Pauses, can_split: bool) -> Call[Saved]:
+    def _patch_batch(
+        self, batch: list[bytes], first_stamp: int, pauses: Pauses, can_split: bool
+    ) -> Call[Saved]:
         """Takes a new stamp when another writer has come between. The first still guards the fields.
 
         A large batch may never find a quiet moment, so one that can be split takes only one new stamp.
