@@ -20,4 +20,4 @@ could return only on reaching that, up to a second later. By then searches were 
 
 **Test.** `a_run_counts_near_capacity_although_each_replica_applies_at_another_pace`, unchanged, and `a_busy_partition_keeps_a_laggard_before_it_is_crowded`.
 
-**Cost.** Under a load at which searches sometimes queue, a replica that stops applying holds answers back for up to 1.7 s in place of 0.3. Searches with a tighter limit on staleness may wait or be refused meanwhile. A crowded partition already allowed 3 s.
+**Cost.** Under a load at which searches sometimes queue, a replica that stops applying holds answers back for up to 1.7 s in place of 0.3. Searches with a tighter limit on staleness [pass over it](trailing-replica-refuses-tight-limits.md). A crowded partition already allowed 3 s.

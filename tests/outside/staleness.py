@@ -119,7 +119,10 @@ class Staleness:
         sent = model.sent.through(record["end"])
         yield "sealed.missing", (sent.puts[docs] > seals.must[docs]).all(), index
         held = settled[index].puts[docs]
-        may_lack_an_edit = (held < sent.puts[docs]) & (index == "keyword")
+        marks = (self.marked[index, writer][:1] for writer in range(WRITERS_PER_INDEX))
+        settled_commit = model.seen[index].highest_by(known_by)
+        has_watermark = any(batch.commit <= settled_commit for first in marks for batch in first)
+        may_lack_an_edit = (held < sent.puts[docs]) & (index == "keyword" and not has_watermark)
         yield "missing.only_missing", ((held <= seals.ever[docs]) | may_lack_an_edit).all(), index
         if len(entries) < MISSING_PAGE:
             own = model.received[index].through(record["end"])

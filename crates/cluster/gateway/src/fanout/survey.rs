@@ -18,6 +18,10 @@ use crate::error::unavailable;
 const CROWDED_WAIT: Duration = Duration::from_millis(15);
 /// A search that waits this long on every replica has found none of them free.
 const BUSY_WAIT: Duration = Duration::from_millis(2);
+/// What a commit may age between a replica's report and the answer: the gap between commits, and the search.
+const AGEING_MS: u64 = 500;
+/// One that trails its partition's best by no more than this would stay in an idle rotation too.
+const USUAL_TRAIL_MS: u64 = 300;
 /// A replica has only dipped into its reserve while it lacks no more than one part in this many of that.
 const DIP_ONE_IN: u64 = 4;
 
@@ -90,6 +94,24 @@ impl Survey {
             applied.min_by_key(|applied| commits_behind(applied, &wanted)).unwrap_or(self.watermark)
         };
         self.standings.iter().map(of_partition).fold(wanted, least)
+    }
+
+    /// The watermark for a request with a limit on staleness. A busy rotation keeps replicas that trail, and this passes over
+    /// those that would get the request refused. It is ahead of the watermark only in commits that `newest` proves saved.
+    pub fn watermark_within(&self, limit_ms: u64, newest: &PerIndex<CommitStamp>) -> Commits {
+        let of_partition = |partition: &Vec<Standing>| {
+            let serving = partition.iter().filter(|it| it.in_rotation);
+            let reports = serving.filter_map(|it| Some((it.applied, it.progress.as_ref()?.applied)));
+            let needed_ms = PerIndex::from_fn(|index| {
+                let best = reports.clone().map(|(_, stamps)| stamps[index].elapsed_ms).max().unwrap_or(0);
+                let for_limit = (newest[index].elapsed_ms + AGEING_MS).saturating_sub(limit_ms);
+                for_limit.min(best.saturating_sub(USUAL_TRAIL_MS))
+            });
+            let fresh = reports
+                .filter(|(_, stamps)| stamps.iter().all(|(index, it)| it.elapsed_ms >= needed_ms[index]));
+            fresh.map(|(applied, _)| applied).reduce(least).unwrap_or(self.watermark)
+        };
+        self.standings.iter().map(of_partition).fold(newest.map(|it| it.commit), least).merge(self.watermark)
     }
 
     /// How long a search would wait for a thread in the partition where that is longest.

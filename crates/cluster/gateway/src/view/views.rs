@@ -147,7 +147,9 @@ impl Views {
             let is_quiet = MAX_OPEN_REQUESTS - self.open_requests.available_permits() <= QUIET_REQUESTS;
             let follows = is_quiet && rose.elapsed() < ANSWERED_FOR;
             let fresh = if follows { watermark.merge(answered) } else { watermark };
-            let at = wanted.commits(fresh);
+            let limit = wanted.max_staleness_ms.and_then(|ms| Some((ms, self.barriers.seen()?)));
+            let within = limit.map(|(ms, seen)| seat.wave.survey.watermark_within(ms, &seen.newest));
+            let at = wanted.commits(fresh.merge(within.unwrap_or_default()));
             let applied = seat.wave.survey.nearest(at);
             let Some((index, commit)) =
                 at.iter().find(|(index, at)| at.0 > applied[*index].0 + COMMITS_AHEAD)

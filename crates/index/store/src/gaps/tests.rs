@@ -117,7 +117,11 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
                 || document.doubted(&view) > document.doubted(&granted)
                     && document.held(lacking, view.at[lacking]).is_some()
                 || document.had_removal(lacking, granted_at[lacking], view.at[lacking]);
-            let waiver = Waiver { through: since, granted_at };
+            // Joined arrivals may have come after the waiver, although the first of them came before.
+            let awaited = document.awaiting(lacking, lack, &view);
+            let may_be_late =
+                awaited.values().flatten().all(|&(it, cut)| it.since_at_the_latest(cut) > since);
+            let (is_cut_since, waiver) = (is_cut_since || may_be_late, Waiver { through: since, granted_at });
             for gaps in all_gaps {
                 let place = || format!("seed {seed}: {lacking} at {view:?}");
                 assert!(has_lead(since, |visit| gaps.visit(&wanted, since, visit)), "{}", place());

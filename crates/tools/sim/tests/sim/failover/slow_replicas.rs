@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_api::{SearchRequest, Session};
+use tidemark_api::{ErrorCode, SearchRequest, Session};
 use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_env::Kind;
@@ -153,6 +153,33 @@ fn a_run_counts_near_capacity_although_each_replica_applies_at_another_pace() {
             cluster.bed.speed(shard).set_cpu_time(Duration::from_millis(step_ms));
         }
     });
+}
+
+#[test]
+fn a_busy_partitions_trailing_replica_gets_no_search_refused_for_staleness() {
+    block_on(async {
+        let shape = Shape { partitions: 1, replicas: 3, gateways: 1, zones: 3, ..Shape::default() };
+        let (cluster, client) = loaded(shape).await;
+        let (shards, gateways, newest) =
+            (cluster.with_role(Role::Shard), cluster.clients(), Mutex::default());
+        shards.iter().zip(100..).for_each(|(shard, seed)| set_costs(&cluster, shard, seed));
+        cluster.delay_applying(&shards[0], Index::Token, Duration::from_millis(1200));
+        let probe = async {
+            let (end, mut refused, mut stalest) = (Instant::now() + LENGTH, 0, 0);
+            while Instant::now() < end {
+                let plain = query(0, Session::default());
+                let limited = SearchRequest { max_staleness_ms: Some(1000), ..plain.clone() };
+                let outcome = client.search(limited).await;
+                refused += usize::from(outcome.is_err_and(|it| it.code() == Some(ErrorCode::TooStale)));
+                sleep(Duration::from_millis(400)).await;
+                stalest = stalest.max(client.search(plain).await.map_or(0, |it| it.staleness_ms));
+            }
+            (refused, stalest)
+        };
+        let (_, (refused, stalest)) = tokio::join!(analysts(&gateways, &newest, 0.5 * CAPACITY), probe);
+        assert!(stalest > 1000, "the replica was not kept");
+        assert_eq!(refused, 0);
+    })
 }
 
 #[test]
