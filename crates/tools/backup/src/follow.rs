@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_core::{
-    Commit, CommitStamp, FilingFact, Index, PerIndex, Veil,
+    Commit, CommitStamp, Commits, FilingFact, Index, PerIndex, Veil,
     limits::MAX_BATCH_OPS,
     record::{Delete, Record},
 };
@@ -153,9 +153,10 @@ impl<'a> Follower<'a> {
         Ok(lacks_orders || lacks_files)
     }
 
-    /// One round. It begins again if another follower saves first.
+    /// One round. If another follower saves first, it begins again, unless that one has done its work. Otherwise one whose
+    /// link is slow would never finish.
     async fn catch_up(&mut self, is_first: bool) -> Result<()> {
-        let mut first_loss = None;
+        let mut first_loss: Option<(Instant, Commits)> = None;
         loop {
             self.backup.check_presence().await?;
             if self.backup.read_seals().await? {
@@ -166,15 +167,35 @@ impl<'a> Follower<'a> {
                 self.backup.seals.receipt_keys = self.cluster.receipt_keys(&[]).await?;
             }
             self.must_mend = self.must_mend && self.mend().await?;
+            if let Some((_, wanted)) = first_loss
+                && !self.must_mend
+                && self.reaches(wanted).await?
+            {
+                break;
+            }
             self.add_later_seals().await?;
             if self.backup.save_seals().await? {
-                self.must_mend = false;
-                return try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop);
+                break;
             }
-            if first_loss.get_or_insert_with(Instant::now).elapsed() > self.backup.archive.patience() {
+            let reached = self.backup.seals.through.map(|stamp| stamp.commit);
+            if first_loss.get_or_insert((Instant::now(), reached)).0.elapsed()
+                > self.backup.archive.patience()
+            {
                 return Err(Error::OtherFollower(self.backup.archive.to_string()));
             }
         }
+        self.must_mend = false;
+        try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
+    }
+
+    /// Whether the seals reach these commits of this log, and not just the same numbers of one that a forced recovery replaced.
+    async fn reaches(&self, wanted: Commits) -> Result<bool> {
+        for (index, &through) in self.backup.seals.through.iter() {
+            if through.commit < wanted[index] || self.records_after(index, through).await?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn add_later_seals(&mut self) -> Result<()> {

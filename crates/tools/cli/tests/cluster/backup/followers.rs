@@ -35,9 +35,12 @@ async fn a_follower_that_is_held_up_takes_no_seal_of_another_out() {
         other_link.state().objects = bucket.state().objects.clone();
         other_link.place.run("backup follow --once", Some(&source)).await.unwrap();
         bucket.state().objects = other_link.state().objects.clone();
+        bucket.state().writes.clear();
         bucket.open_gate();
     };
     tokio::join!(bucket.place.run("backup follow --once", Some(&source)), meanwhile).0.unwrap();
+    let has_saved = bucket.state().writes.iter().any(|write| write.path.ends_with("/seals"));
+    assert!(!has_saved, "the other did its work, and a slow one would lose every further race too");
     assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["2 deletes"]);
 }
 
