@@ -79,7 +79,8 @@ impl Store {
                     // The table soon forgets a replaced draft, but any replica's files may keep one that outlived the cut.
                     let successor = || {
                         let first = document.versions_above(index, doubted).next()?.born();
-                        (doubted > sealed && first > cut[index]).then_some(first)
+                        (doubted > sealed && document.went_beyond(index, doubted)? > cut[index])
+                            .then_some(first)
                     };
                     Some((
                         index,

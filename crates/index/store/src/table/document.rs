@@ -384,6 +384,7 @@ impl Document {
     /// Returns whether a hold kept any of them.
     pub fn prune(&mut self, index: Index, retention: &Retention) -> bool {
         let mut held = false;
+        self.note_successor(index);
 
         let (earlier, mut place, mut kept) = (self.earlier.of_mut(index), 0, 0);
         while let Some(version) = earlier.get(place) {

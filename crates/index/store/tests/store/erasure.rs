@@ -289,3 +289,26 @@ fn a_withheld_draft_that_outlived_the_cut_counts_until_the_next_erasure() {
     };
     assert_eq!([counted(cut), counted(history.newest())], [vec![id(1)], vec![]]);
 }
+
+#[test]
+fn an_edit_after_the_cut_counts_only_if_it_replaced_a_withheld_draft() {
+    let (mut history, _disk, store) = loaded(0);
+    history.commit_to_all([put(0, 1), put(1, 1), put(2, 1)]);
+    history.commit(Index::Keyword, [doubt(0, 1), doubt(1, 1), doubt(2, 1)]);
+    history.commit_to_all([put(0, 2), put(1, 2)]);
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    let cut = history.newest();
+    history.commit(Index::Keyword, [Op::Doubt(Doubt::through(key(1), Revision(2), 77))]);
+    for revision in [3, 4] {
+        history.commit_to_all([put(0, revision), put(1, revision), put(2, revision)]);
+        history.expire();
+        history.feed(&store);
+        compact(&store);
+    }
+    let request = CountWithheld { view: history.view(), cut, most_ids: 9 };
+    let mut counted = store.count_withheld(&request, &|| false).unwrap().ids;
+    counted.sort();
+    assert_eq!(counted, [id(1), id(2)]);
+}
