@@ -12,6 +12,8 @@ A tester, a model, read these fixes and tried them on real processes.
 | Warnings for a walled caller, with filings that were moved, patched, sealed or withheld, also under a hold | They named nothing hidden. Nor did a refusal for a walled filing's edit |
 | A stream of rules beside puts, at level 8 and in four mixes with 0.6.0 | Every put was saved within 1.7 s, and withheld exactly if a rule matched |
 | 30 MB of real opinions, in one batch and by `import`, with 8 gateways and a shard of 1 GiB | Both loaded |
+| Single seals beside 12 streams of 10,000 deletes, with the only shard paused | Each took under 0.3 s |
+| A limit of 1 s under load, with one of three replicas paused for 3 s at a time, after the fix below | All 622 were answered |
 
 The pacing of deletes under lag, and the shares of memory and time, were only read. A waiting batch of deletes holds no room that a single seal needs.
 
