@@ -6,6 +6,7 @@ A tester, a model that wrote none of them, tried these changes with real process
 
 - The upgrade from 0.6.0 under the outside check: half way, back, all the way and finished. One run had rules, corrections, walls and saved searches. Another first drew either program at every restart, through kills, cuts, old and empty disks and a lost zone.
 - A mixed cluster with rules and patches, through a lost voter, a forced recovery, a rollback, `finish` and a second recovery. The survivor and the command were of either program, and both gateways gave the same hits and scores.
+- A split with faults, and an erasure, with either program drawn at every restart.
 - A recovery by mistake, undone by the runbook or kept. A shard of another cluster, in a later era, at a dead shard's address.
 - Drains whose spares were in the wrong zone. They waited, said why, and ended once the right spares were up.
 
@@ -37,4 +38,4 @@ The "old disks" that returned after an upgrade were empty unless an earlier faul
 
 - `finish` says that shards rebuild their words if a new leader has yet to hear them, though level 8 keeps the words.
 - A voter forgets its witnesses when it restarts.
-- No split, erasure or restore was run in a mixed cluster.
+- No restore was run in a mixed cluster.
