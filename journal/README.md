@@ -266,6 +266,10 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [A second look at the readers of PDF and Word files](second-look-at-import.md)
 - [A second look at the fence, the zones and the upgrade to level 8](second-look-at-the-fence-and-level-8.md)
 - [A second look at walls](second-look-at-walls.md)
+- [The scripts of earlier bugs, at level 8](earlier-scripts-at-level-8.md)
+- [A second look at backups and queued erasures](second-look-at-backups.md)
+- [A second look at gaps, staleness and pacing](second-look-at-stalls.md)
+- [A second look at the writers](second-look-at-writers.md)
 
 ## Suspicions
 

@@ -191,6 +191,7 @@ State that lived in one place was not carried to the next cluster, or was carrie
 - [Each late follower added a copy of all deletes](late-follower-copies-all-deletes.md)
 - [A follower on S3 went on after its backup was gone](s3-follower-outlives-its-backup.md)
 - [A held-up follower took a seal out of a backup](second-follower-takes-seal-out.md)
+- [A restore over a slow link always lost to the running follower](slow-restore-loses-to-follower.md)
 
 ## Two histories were taken for one
 
@@ -439,6 +440,7 @@ A fixed timeout, or a retry that began again from nothing, never succeeded under
 - [Moved shards and an emptied voter waited for each other](moved-shards-and-emptied-voter.md)
 - [Under a steady lag of 7 s, nothing could be settled or exported](settling-never-ends-under-lag.md)
 - [Frequent calls of `erase` erased nothing](each-erase-restarts-the-last.md)
+- [An ordinary edit failed the wait for an erasure](edit-fails-erasure.md)
 
 ## Erasure missed a place
 
@@ -709,6 +711,9 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A form's formatted values were misjudged](formatted-form-values-misjudged.md)
 - [A correction took a walled analyst's vectors from under her hold](hold-loses-named-vectors.md)
 - [Replaced voters confirmed deletes as their cut was mended](mended-cut-beside-old-shard-disk.md)
+- [A large patch was never saved beside a busy writer](large-patch-is-never-saved.md)
+- [A late writer undid corrections if the log had restarted](late-stamp-lands-in-a-step.md)
+- [One trailing replica got searches with a tight limit refused](trailing-replica-refuses-tight-limits.md)
 
 ## A check took what it had not read for a match
 
