@@ -96,10 +96,8 @@ class Cluster:
                 str(partitions),
                 "--replicas",
                 str(replicas),
-                "--dense-dims",
-                str(dims[0]),
-                "--token-dims",
-                str(dims[1]),
+                # Models set the dimensions.
+                *(["--dense-dims", str(dims[0]), "--token-dims", str(dims[1])] if dims else []),
                 *init,
             ],
             check=True,
