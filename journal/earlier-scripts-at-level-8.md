@@ -10,8 +10,17 @@ The program was a release build of 094d4a5e, with the legal ranking and the Pyth
 | Not run, since `tests/bugs/fixed` has a twin | 26 | |
 | Not run for another reason | 7 | |
 
-As none failed, none was run with 0.6.0. Two were run with 0.5.0 to check the set-up, and both showed their bugs.
+As none showed its bug, none was run with 0.6.0. Two were run with 0.5.0 to check the set-up, and both showed their bugs.
 `made_up_cursor_reads_sealed_filing` now proves little: its cursors get 410 for their old form. `a_sorted_cursor_hides_its_value_and_cannot_be_altered` tests the new form.
+
+## A second run
+
+164 of them, the worst kinds first, were run again on a debug build of 1b5b782e. 162 behave, and so do the six copies below. Two gave no verdict.
+
+| Script | Why |
+| --- | --- |
+| `dead_disk_shard_stays_ready` | It was given 150 s, and had taken 162 in the first run |
+| `late_tick_hides_outage` | Its first port was in use, twice. A third try was ended after 70 s, and it had taken 68 in the first run |
 
 ## Six new copies
 
