@@ -270,6 +270,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [A second look at backups and queued erasures](second-look-at-backups.md)
 - [A second look at gaps, staleness and pacing](second-look-at-stalls.md)
 - [A second look at the writers](second-look-at-writers.md)
+- [Tests that changed at level 8](changed-tests-at-level-8.md)
 
 ## Suspicions
 

@@ -41,3 +41,8 @@ Until then level 7's scores pass, no move need be hidden, and repeats of a text 
 | The tests of rotation and of the planner, and the store's other tests | As strict. Only helpers and new fields |
 
 No other test lost an assertion, and none that passed became an expected failure.
+
+## What was done
+
+`no_field_goes_back_while_nodes_fail` has its first workload and retention again, and allows a loss only as proposed. A fresh client's first patch may lose, and is a known issue. The changed test stays beside it under another name.
+The README of the outside check is corrected. The other three proposals are not done.
