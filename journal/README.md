@@ -271,6 +271,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [A second look at gaps, staleness and pacing](second-look-at-stalls.md)
 - [A second look at the writers](second-look-at-writers.md)
 - [Tests that changed at level 8](changed-tests-at-level-8.md)
+- [Where the bugs stand at level 8](state-at-level-8.md)
 
 ## Suspicions
 
