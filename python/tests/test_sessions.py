@@ -94,5 +94,7 @@ def test_every_answer_that_shows_a_commit_advances_the_session(url, call):
         writer.write("keyword", [Put(call, 1, text="filing")])
         page = writer.search("filing", receipt=True)
         arguments = {"changes": [], "open_receipt": [page.receipt], "hold": ["a", timedelta(minutes=1)]}
-        getattr(reader, call)(*arguments[call])
-        assert reader.session.keyword >= page.at.keyword
+        answer = getattr(reader, call)(*arguments[call])
+        # A hold with no session is placed where every partition can serve, which may trail the writer.
+        shown = answer.at if call == "hold" else page.at
+        assert reader.session.keyword >= shown.keyword > 0
