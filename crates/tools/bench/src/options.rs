@@ -79,8 +79,8 @@ pub struct Traffic {
     /// Measured seconds before a hard case begins
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     pub calm: u32,
-    /// Answers of each of five kinds to check against brute force
-    #[arg(long, default_value_t = 100)]
+    /// Answers of each of five kinds to check against brute force. A run needs about 120 to count
+    #[arg(long, default_value_t = 150)]
     pub checks: u32,
     #[command(flatten)]
     pub queries: QueryShape,

@@ -143,3 +143,10 @@ fn drifted_vectors_have_no_close_neighbour_in_the_load() {
     };
     assert!(closest(std::num::NonZeroU64::new(1000)) < closest(None) - 0.05);
 }
+
+#[test]
+fn plain_words_are_never_sent_as_a_citation() {
+    let is_plain = |text| Wording::new(Vec::new(), Term::all_in(text), Vec::new()).is_plain;
+    assert!(is_plain("u s c title vii") && is_plain("fed reg part iii") && is_plain("under u s c title vii"));
+    assert!(!is_plain("the motion for summary judgment"));
+}

@@ -91,9 +91,11 @@ impl Wording {
         parts.extend(optional.iter().map(Term::written));
         parts.extend(excluded.iter().map(|term| format!("NOT {}", term.written())));
         let text = parts.join(if required.iter().all(Chain::is_phrase) { " " } else { " AND " });
-        // A few words of prose, such as "men but not women", may be refused as an unclear exclusion.
-        let is_plain =
-            required.is_empty() && text.contains(" not ") && Query::parse(&text, Syntax::Legal).is_err();
+        // A few words of prose may be refused as an unclear exclusion, such as "men but not women", or may have
+        // a citation, such as "u s c title vii".
+        let is_plain = required.is_empty()
+            && Query::parse(&text, Syntax::Legal)
+                .map_or(text.contains(" not "), |query| !query.groups().is_empty());
         Self { text, is_plain, required, optional, excluded }
     }
 

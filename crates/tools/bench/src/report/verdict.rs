@@ -18,6 +18,9 @@ const BACKLOG_LIMIT_MS: f64 = 250.0;
 const STEADY_SECONDS: f64 = 180.0;
 const DISK_GROWTH_LIMIT: f64 = 1.05;
 const STEADY: &str = "compaction is steady (3 minutes or more, disk per document level within 5%)";
+/// One search can lack most of its page, so a few pages say little.
+const LEAST_JUDGED_HITS: usize = 1000;
+const SAMPLED: &str = "the top 10 is judged on 1,000 hits or more";
 
 #[derive(Serialize)]
 pub struct Condition {
@@ -43,10 +46,10 @@ impl Report {
         period.searches.p99_under(SEARCH_GOAL_MS) && self.writes_are_prompt(period)
     }
 
-    /// What keeps the run from counting, apart from being too short for compaction to settle.
+    /// What keeps the run from counting, apart from being too short or too thinly checked.
     pub fn unmet_conditions(&self) -> Vec<&str> {
-        let unmet = self.conditions.iter().filter(|condition| !condition.met && condition.name != STEADY);
-        unmet.map(|condition| condition.name).collect()
+        let unmet = self.conditions.iter().filter(|condition| !condition.met).map(|condition| condition.name);
+        unmet.filter(|name| ![STEADY, SAMPLED].contains(name)).collect()
     }
 }
 
@@ -92,6 +95,7 @@ pub fn conditions(report: &Report, seconds: &[Tally]) -> Vec<Condition> {
                 && quality.named().iter().all(|(_, share)| is_good(share))
                 && verification.recall_by_kind.values().all(is_good),
         ),
+        (SAMPLED, top_ten_overlap.of >= LEAST_JUDGED_HITS),
         (STEADY, level && measured.end - measured.start >= STEADY_SECONDS),
     ]);
     conditions.extend(report.disturbance.iter().map(|disturbance| {

@@ -15,6 +15,7 @@ use super::{
     brute_force::{Candidate, Job, Truth, dot},
     history::{History, View},
     reading::{Meaning, Reading, Terms},
+    ties::{self, DENSE_ROUNDING, Scored, TOKEN_ROUNDING},
 };
 use crate::{
     ledger::LEDGER_ID,
@@ -26,8 +27,6 @@ use crate::{
 /// The promised bounds: relative for keyword scores, and for each unit query vector otherwise.
 const KEYWORD_TOLERANCE: f64 = 1e-4;
 const VECTOR_TOLERANCE: f64 = 0.02;
-/// Rounding token vectors to eight bits seldom moves the difference of two documents' scores by more, for each query vector.
-const USUAL_ROUNDING: f64 = 0.001;
 /// A neighbour is fresh if its vector was written this shortly before the pinned commit.
 const FRESH_FOR: Seconds = 30.0;
 const PAGE: usize = SearchRequest::DEFAULT_LIMIT as usize;
@@ -214,16 +213,31 @@ impl Judge<'_> {
                     let exact = self.truth.bm25.score(&self.meaning, &text);
                     (exact, keyword_scores_agree(score, exact))
                 }
-                Index::Dense => within(dot(&query.vector, &self.corpus.vector(versions.dense)), 1),
-                Index::Token => within(
-                    self.token_score(versions.token),
-                    query.tokens.len() / self.corpus.shape().token_dims,
-                ),
+                Index::Dense => within(self.dense_score(versions.dense), 1),
+                Index::Token => within(self.token_score(versions.token), self.query_vectors()),
             };
             self.require(close, &format!("a {index} score is wrong"), || {
                 format!("{id} scores {score}, not {exact},")
             });
         }
+    }
+
+    fn query_vectors(&self) -> usize {
+        self.job.query.tokens.len() / self.corpus.shape().token_dims
+    }
+
+    fn dense_score(&self, version: Version) -> f64 {
+        dot(&self.job.query.vector, &self.corpus.vector(version))
+    }
+
+    /// The eligible hits, with the true scores of the versions that `index` holds.
+    fn rescore(&self, hits: &[Hit], index: Index, score: fn(&Self, Version) -> f64) -> Vec<Scored> {
+        let scored = |hit: &Hit| {
+            let document = document_number(&hit.id)?;
+            let revision = self.history.eligible(document, self.job.view)?[index];
+            Some((score(self, Version { document, revision }), document))
+        };
+        hits.iter().filter_map(scored).collect()
     }
 
     fn token_score(&self, version: Version) -> f64 {
@@ -260,8 +274,13 @@ impl Judge<'_> {
 
     fn dense_stage(&mut self, page: &SearchResponse) -> Quality {
         let hits: Vec<Hit> = page.hits.iter().filter(|hit| hit.scores.dense.is_some()).cloned().collect();
-        let (best, found) = (&self.truth.dense, documents(&hits));
+        let best = &self.truth.dense;
         self.require_full(&hits, best.len());
+        let found = ties::found(
+            &Vec::from_iter(best.iter().map(|best| (best.score, best.document))),
+            &self.rescore(&hits, Index::Dense, Self::dense_score),
+            |hit, missed| (hit.0 - missed.0).abs() <= DENSE_ROUNDING,
+        );
         let fresh_since = self.history.plan.time_of(page.stages.dense.commit_time) - FRESH_FOR;
         let is_fresh = |candidate: &&Candidate| {
             let block = Block::of(self.held(Index::Dense, candidate.document));
@@ -287,24 +306,38 @@ impl Judge<'_> {
         self.check_keyword_candidates(pages);
         let score =
             |document| self.token_score(Version { document, revision: self.held(Index::Token, document) });
-        let mut ranking: Vec<(f64, u64)> =
-            united.into_iter().map(|document| (score(document), document)).collect();
+        let mut ranking: Vec<Scored> = united.iter().map(|&document| (score(document), document)).collect();
         // Near-duplicates have the same token vectors, so ties are common, and the cluster orders them by key.
         let key = |document| DocKey::of(&document_id(document));
         ranking.sort_by(|a, b| b.0.total_cmp(&a.0).then_with(|| key(a.1).cmp(&key(b.1))));
-        let found = documents(&pages[0].hits);
-        let top_ten_overlap =
-            Share::count(ranking.iter().take(PAGE).map(|(_, document)| found.contains(document)));
-        let mut missed = ranking[..top_ten_overlap.of].to_vec();
-        missed.retain(|(_, document)| !found.contains(document));
-        self.explain_misses(&missed, &ranking, &found);
-        Quality { top_ten_overlap, ..Default::default() }
+        let best = &ranking[..ranking.len().min(PAGE)];
+        let hits = self.rescore(&pages[0].hits, Index::Token, Self::token_score);
+        let found = ties::found(best, &hits, |hit, missed| self.stands_in(hit, missed, &united));
+        let missed = Vec::from_iter(best.iter().copied().filter(|(_, document)| !found.contains(document)));
+        self.explain_misses(&missed, &ranking, &documents(&pages[0].hits));
+        Quality { top_ten_overlap: Share { found: found.len(), of: best.len() }, ..Default::default() }
+    }
+
+    /// Whether rounding alone can have put `hit` on the page in place of `missed`.
+    ///
+    /// It can change the order of close token scores, and which documents are the last dense candidates. It can't
+    /// change the order of equal token scores, which is by key.
+    fn stands_in(&self, hit: Scored, missed: Scored, candidates: &BTreeSet<u64>) -> bool {
+        let is_at_cut = |(_, document): Scored| {
+            let score = self.dense_score(Version { document, revision: self.held(Index::Dense, document) });
+            self.truth
+                .dense
+                .get(CANDIDATES - 1)
+                .is_some_and(|last| (score - last.score).abs() <= DENSE_ROUNDING)
+        };
+        let gap = (hit.0 - missed.0).abs();
+        gap <= TOKEN_ROUNDING * self.query_vectors() as f64
+            && (is_at_cut(hit) || candidates.contains(&hit.1) && (gap > 0.0 || is_at_cut(missed)))
     }
 
     /// Takes the exact pipeline's token scores and documents, best first: those that the page lacks, and all.
-    fn explain_misses(&mut self, missed: &[(f64, u64)], ranking: &[(f64, u64)], found: &HashSet<u64>) {
+    fn explain_misses(&mut self, missed: &[Scored], ranking: &[Scored], found: &HashSet<u64>) {
         let Job { question, query, .. } = self.job;
-        let rounding = USUAL_ROUNDING * (query.tokens.len() / self.corpus.shape().token_dims) as f64;
         let start = String::from_iter(query.wording.text.chars().take(60));
         let last_hit = ranking.iter().rposition(|(_, document)| found.contains(document));
         for &(score, document) in missed {
@@ -314,7 +347,6 @@ impl Judge<'_> {
             let ranks = [rank_in(&self.truth.keyword), rank_in(&self.truth.dense)];
             let reason = match ranks {
                 _ if place > last_hit => "a document that is no exact candidate took its place",
-                _ if lead > 0.0 && lead <= rounding => "its token score is within rounding of a hit's",
                 [None, _] => "the dense stage missed it",
                 [Some(_), _] => "it ties with the last keyword candidate, or rounding was unusual",
             };
@@ -338,7 +370,7 @@ impl Judge<'_> {
             self.require(!below, "keyword candidates are not the best", || hit.id.clone());
         }
         let (found, last_page) = (documents(hits()), &pages[pages.len() - 1]);
-        let error = VECTOR_TOLERANCE * (self.job.query.tokens.len() / self.corpus.shape().token_dims) as f64;
+        let error = VECTOR_TOLERANCE * self.query_vectors() as f64;
         let reached =
             last_page.cursor.as_ref().and(hits().last()).map_or(f64::MIN, |hit| f64::from(hit.score) + error);
         for best in self.truth.keyword.iter().filter(|best| best.score > cut * (1.0 + KEYWORD_TOLERANCE)) {

@@ -8,6 +8,7 @@ mod clocks;
 mod history;
 mod reading;
 mod staleness;
+mod ties;
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Instant};
 

@@ -293,6 +293,29 @@ fn altered_hits_are_caught() {
 }
 
 #[test]
+fn a_hit_that_does_not_tie_with_the_one_it_replaces_is_a_miss() {
+    let at = view("0.0.0", "0.0.0");
+    let quality = |sample| verify(&MODEL.run(vec![sample], Vec::new())).quality;
+
+    // The list is full, but its best gave way to the 101st.
+    let mut sample = MODEL.sample(Kind::Dense, UNFILTERED_QUERY, at);
+    let (query, _) = sample.question.request(&MODEL.corpus, &MODEL.plan.traffic.queries);
+    let hits = &mut sample.pages[0].hits;
+    let score = |op: &Op| brute_force::dot(&query.vector, &op.vector.as_ref().unwrap().0);
+    let others = MODEL.held(Index::Dense, Commit::ZERO).into_values();
+    let others = others.filter(|op| hits.iter().all(|hit| hit.id != op.id));
+    hits[0].id = others.max_by(|a, b| score(a).total_cmp(&score(b))).unwrap().id.clone();
+    assert_eq!(quality(sample).recall_unfiltered, Share { found: 99, of: 100 });
+
+    // The page's best gave way to the eleventh.
+    let mut sample = MODEL.sample(Kind::Pipeline, UNFILTERED_QUERY, at);
+    let (_, request) = sample.question.request(&MODEL.corpus, &MODEL.plan.traffic.queries);
+    sample.pages[0] = MODEL.search(&SearchRequest { limit: Some(11), ..request }, at);
+    sample.pages[0].hits.remove(0);
+    assert_eq!(quality(sample).top_ten_overlap, Share { found: 9, of: 10 });
+}
+
+#[test]
 fn a_write_of_unknown_outcome_excuses_only_the_commits_it_may_be_in() {
     let samples =
         ["8.1.1", "9.1.1", "10.1.1"].map(|at| MODEL.sample(Kind::Keyword, UNFILTERED_QUERY, view(at, at)));
