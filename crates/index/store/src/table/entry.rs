@@ -1,7 +1,7 @@
 //! A document as the table keeps it: one cache line, which is all that most documents ever need.
 //!
-//! The line starts with the key and the births of the latest versions. For a document with no deletes, no doubt in force and no
-//! version newer than the view, that settles eligibility. Everything else is read seldom, so it is kept as
+//! The line starts with the key and the births of the latest versions. Unless a delete or doubt covers one of those, or one is
+//! newer than the view, that settles eligibility. Everything else is read seldom, so it is kept as
 //! differences, in varints: the indexes mostly have the same revision, at about the same time. A long history
 //! stays unpacked, as every change would have to rewrite it. A few facts are packed on the heap, after all else.
 
@@ -63,7 +63,7 @@ impl Outline {
     const LATE_BIRTHS: u8 = 2;
     /// Some version has arrivals between its first and its own, so the body ends with those of every version.
     const BETWEEN: u8 = 64;
-    /// A doubt or a removal may hide its latest versions.
+    /// A delete, a doubt or a removal may hide one of its latest versions.
     const HIDDEN: u8 = 128;
 
     fn of(document: &Document) -> Self {
@@ -76,12 +76,9 @@ impl Outline {
         let flag = |is_set: bool, flag: u8| u8::from(is_set) * flag;
         let flags = flag(is_mixed, Self::MIXED_REVISIONS) | flag(is_late, Self::LATE_BIRTHS);
         let has_between = !is_long(document) && versions(document).any(|version| !version.between.is_empty());
-        Self(
-            flags
-                | counts
-                | flag(has_between, Self::BETWEEN)
-                | flag(document.may_hide_latest(), Self::HIDDEN),
-        )
+        let is_deleted = |lowest| !document.tombstones.is_empty() && lowest <= document.all_sealed();
+        let is_hidden = revisions().min().is_some_and(is_deleted) || document.may_hide_latest();
+        Self(flags | counts | flag(has_between, Self::BETWEEN) | flag(is_hidden, Self::HIDDEN))
     }
 
     fn has(self, flag: u8) -> bool {
@@ -103,7 +100,7 @@ impl Outline {
     /// Whether each index holds its latest version from the birth that the line gives.
     #[inline]
     fn is_plain(self) -> bool {
-        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS | Self::HIDDEN)
+        !self.has(Self::LATE_BIRTHS | Self::HIDDEN)
     }
 }
 
@@ -461,6 +458,20 @@ mod tests {
                 assert_eq!(entry.born_at(index, at[index]), plain.held(index, at[index]).map(Version::born));
             }
         }
+    }
+
+    #[test]
+    fn a_redacted_document_is_judged_by_its_line_once_every_index_has_the_new_revision() {
+        let (entry, joining) = (Entry::default(), Joining::default());
+        for index in Index::ALL {
+            put(&entry, index, stamp(1, 10), 1, &joining);
+            entry.lock().insert_tombstone(index, Commit(2), Revision(1));
+        }
+        for index in Index::ALL {
+            assert!(!entry.0.lock().outline.is_plain());
+            put(&entry, index, stamp(3, 30), 2, &joining);
+        }
+        assert!(entry.0.lock().outline.is_plain());
     }
 
     #[test]
