@@ -252,24 +252,19 @@ impl<F: FnMut(&Lead, Event)> ClosedGaps<'_, F> {
         };
         let deleted = document.deleted(index, version.born());
         let applies = |cut: &Cut| deleted <= cut.revision && cut.dates_above() < version.revision();
-        let old_dates = before.map(|it| SmallVec::<[_; 8]>::from_iter(it.dates())).unwrap_or_default();
         for lacking in others(index) {
             let cuts = Cut::of_absence(document, lacking).filter(applies);
             cuts.filter(is_new).for_each(|cut| self.of_version(lacking, index, version, cut));
         }
         // The lacking index's revisions between two arrivals share a time, and the gap of the highest closes last.
-        let mut below = deleted;
-        for date @ (revision, _) in version.dates() {
-            if old_dates.binary_search(&date).is_err() {
-                for lacking in others(index) {
-                    let own = document.last_version_below(lacking, revision);
-                    if let Some(own) = own.filter(|own| own.revision() >= below) {
-                        self.of_version(lacking, index, version, Cut::of_own(own));
-                    }
+        version.dates_not_in(before, |below, revision| {
+            for lacking in others(index) {
+                let own = document.last_version_below(lacking, revision);
+                if let Some(own) = own.filter(|own| own.revision() >= below.unwrap_or(deleted)) {
+                    self.of_version(lacking, index, version, Cut::of_own(own));
                 }
             }
-            below = revision;
-        }
+        });
         if before.is_none_or(|it| it.revision() != version.revision()) {
             self.of_cut(index, Cut::of_own(version));
         }

@@ -294,7 +294,8 @@ mod tests {
         for (first, own) in [(3, 0), (4, 2)] {
             numbers[first] = numbers[if random.random() { first } else { own }];
         }
-        let between = (0..[0, 0, 3, 200][random.random_range(0..4)]).map(|_| random.random()).collect();
+        let bytes = Vec::from_iter((0..[0, 0, 3, 200][random.random_range(0..4)]).map(|_| random.random()));
+        let between = bytes[..].into();
         Version { fixed: FixedVersion::from_numbers(numbers).unwrap(), stamp, between }
     }
 
@@ -326,7 +327,7 @@ mod tests {
                 out.section(OLD_STAMPS, &zstd::bulk::compress(stamps.as_bytes(), 1).unwrap()).unwrap();
                 out.begin(BETWEEN).unwrap();
                 for (row, version) in (0_u32..).zip(&versions).filter(|(_, it)| !it.between.is_empty()) {
-                    postcard::to_io(&(row, &version.between), &mut *out).unwrap();
+                    postcard::to_io(&(row, &version.between[..]), &mut *out).unwrap();
                 }
             };
             assert_eq!(read_back(rows, write_as_before), Ok(format!("{versions:?}")));

@@ -11,7 +11,7 @@ use tidemark_core::{
 use super::{
     NotedRemoval, Tombstone, Tombstones, add_tombstone,
     doubts::Doubts,
-    earlier::Earlier,
+    earlier::{Earlier, count_while},
     version::{Cuts, Version},
 };
 use crate::retention::Retention;
@@ -117,10 +117,9 @@ impl Document {
     /// The index's remembered versions above a revision, oldest first.
     pub fn versions_above(&self, index: Index, revision: Revision) -> impl Iterator<Item = &Version> {
         let earlier = self.earlier.of(index);
-        // Mostly nothing is sealed, and a search through a long history would miss the cache at each step.
         let start = match revision {
             Revision(0) => 0,
-            _ => earlier.partition_point(|version| version.revision() <= revision),
+            _ => count_while(earlier, |version| version.revision() <= revision),
         };
         let latest = self.latest(index).filter(|version| version.revision() > revision);
         earlier[start..].iter().chain(latest)
@@ -130,7 +129,7 @@ impl Document {
     pub fn last_version_below(&self, index: Index, revision: Revision) -> Option<&Version> {
         self.latest(index).filter(|latest| latest.revision() < revision).or_else(|| {
             let earlier = self.earlier.of(index);
-            earlier[..earlier.partition_point(|version| version.revision() < revision)].last()
+            earlier[..count_while(earlier, |version| version.revision() < revision)].last()
         })
     }
 
@@ -138,7 +137,7 @@ impl Document {
     pub fn version_after(&self, index: Index, version: &Version) -> Option<&Version> {
         let latest = self.latest(index).filter(|latest| latest.born() > version.born())?;
         let earlier = self.earlier.of(index);
-        earlier.get(earlier.partition_point(|it| it.born() <= version.born())).or(Some(latest))
+        earlier.get(count_while(earlier, |it| it.born() <= version.born())).or(Some(latest))
     }
 
     /// The last put that won at or before `commit`, even if it has been deleted.
@@ -148,13 +147,7 @@ impl Document {
             return self.latest(index);
         }
         let earlier = self.earlier.of(index);
-        // Most views are recent, so the search starts from the end, in ever longer strides.
-        let (mut end, mut stride) = (earlier.len(), 1);
-        while end > stride && earlier[end - stride].born() > commit {
-            (end, stride) = (end - stride, 4 * stride);
-        }
-        let start = end.saturating_sub(stride);
-        earlier[..start + earlier[start..end].partition_point(|version| version.born() <= commit)].last()
+        earlier[..count_while(earlier, |version| version.born() <= commit)].last()
     }
 
     /// The same, unless an erasure had removed it by then.

@@ -34,6 +34,18 @@ fn places(counts: &PerIndex<u8>, index: Index) -> Range<usize> {
     start.into()..(start + counts[index]).into()
 }
 
+/// As [`slice::partition_point`]. What is sought is mostly recent, and each step into a long history misses the cache. So this
+/// starts from the end, in ever longer strides.
+#[inline]
+pub(super) fn count_while(versions: &[Version], is_before: impl Fn(&Version) -> bool) -> usize {
+    let (mut end, mut stride) = (versions.len(), 1);
+    while end > stride && !is_before(&versions[end - stride]) {
+        (end, stride) = (end - stride, 4 * stride);
+    }
+    let start = end.saturating_sub(stride);
+    start + versions[start..end].partition_point(is_before)
+}
+
 impl Earlier {
     #[inline]
     pub fn of(&self, index: Index) -> &[Version] {

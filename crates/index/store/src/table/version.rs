@@ -9,13 +9,16 @@
 //! [`MOST_ARRIVALS`]. Arrivals on either side of a waiver's time are kept apart, so the run always shows the highest
 //! revision that the waiver covers.
 
+mod between;
+
+use between::Between;
 use smallvec::SmallVec;
 use tidemark_core::{Commit, CommitStamp, PutStamp, PutVersion, Revision, Timestamp};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{
     packed::{PackedCommit, PackedRevision, PackedTime},
-    varints::{MAX_NUMBER_BYTES, Packer, read, read_unsigned},
+    varints::{MAX_NUMBER_BYTES, Packer},
 };
 
 /// The latest arrivals keep their own times, so a seal among them is dated exactly.
@@ -96,9 +99,7 @@ pub struct Version {
     pub fixed: FixedVersion,
     /// Orders it among the puts of its revision.
     pub stamp: PutStamp,
-    /// The arrivals after the first and before its own. In postcard, each one's revision and time less those of the last.
-    /// A step of no revisions is no arrival, but gives the last one's bound, less its time.
-    pub between: Box<[u8]>,
+    pub between: Between,
 }
 
 /// What is known of a document's deletes and of the other indexes, when one index gets a new revision.
@@ -120,7 +121,7 @@ impl Version {
         let born = commit.commit.into();
         let time = commit.time.into();
         let fixed = FixedVersion { revision, born, time, first_revision: revision, first_time: time };
-        Self { fixed, stamp: put.stamp, between: Box::default() }
+        Self { fixed, stamp: put.stamp, between: Between::default() }
     }
 
     /// From a file of version 1, which has no arrivals between. Any revision below its own may have come with the first.
@@ -170,7 +171,9 @@ impl Version {
         // A put that is handed over may be dated before the one that it replaces.
         let time = commit.time.max(self.fixed.time.get()).into();
         let fixed = FixedVersion { time, first_revision, first_time, ..Self::first(commit, put).fixed };
-        Self { fixed, stamp: put.stamp, between: between.buffer[..between.length].into() }
+        let (first, last) = (past[0], past[past.len() - 1]);
+        let sum = (last.revision.0 - first.revision.0, last.time.0 - first.time.0);
+        Self { fixed, stamp: put.stamp, between: Between::with_sum(&between.buffer[..between.length], sum) }
     }
 
     pub fn revision(&self) -> Revision {
@@ -221,11 +224,8 @@ impl Version {
         if self.first_revision() != self.revision() {
             all.push(Arrival::new(self.first_revision(), self.fixed.first_time.get()));
         }
-        let rest = &mut self.between.iter();
-        while rest.len() > 0
-            && let Some(last) = all.last_mut()
-        {
-            let (revisions, [millis]) = (read_unsigned(rest), read(rest));
+        for (revisions, millis) in self.between.steps() {
+            let Some(last) = all.last_mut() else { break };
             let next = Arrival::new(Revision(last.revision.0 + revisions), Timestamp(last.time.0 + millis));
             if revisions == 0 { last.last_time = next.time } else { all.push(next) }
         }
@@ -240,8 +240,34 @@ impl Version {
     }
 
     /// When each revision came, or each run of joined ones began to. Oldest first.
-    pub fn dates(&self) -> impl Iterator<Item = (Revision, Timestamp)> + use<> {
-        self.arrivals().into_iter().map(|arrival| (arrival.revision, arrival.time))
+    #[inline]
+    pub fn dates(&self) -> impl Iterator<Item = (Revision, Timestamp)> {
+        let own = (self.revision(), self.fixed.time.get());
+        let first = (self.first_revision(), self.fixed.first_time.get());
+        let (mut steps, mut next) = (self.between.steps(), Some(if first.0 == own.0 { own } else { first }));
+        std::iter::from_fn(move || {
+            let (revision, time) = next?;
+            next = (revision != own.0).then(|| {
+                let step = steps.find(|step| step.0 > 0);
+                step.map_or(own, |(more, later)| (Revision(revision.0 + more), Timestamp(time.0 + later)))
+            });
+            Some((revision, time))
+        })
+    }
+
+    /// For each of its [dates](Self::dates) that `older` lacks: the revision of the one before if there is one, and its own.
+    pub fn dates_not_in(&self, older: Option<&Self>, mut visit: impl FnMut(Option<Revision>, Revision)) {
+        let (mut old, mut below) = (older.map(Self::dates), None);
+        let mut next_old = old.as_mut().and_then(Iterator::next);
+        for date in self.dates() {
+            while next_old.is_some_and(|it| it.0 < date.0) {
+                next_old = old.as_mut().and_then(Iterator::next);
+            }
+            if next_old != Some(date) {
+                visit(below, date.0);
+            }
+            below = Some(date.0);
+        }
     }
 
     /// Since when the index has had the document, if revisions up to `sealed` don't count.
@@ -249,8 +275,21 @@ impl Version {
         if self.first_revision() > sealed {
             return self.fixed.first_time.get();
         }
-        let unsealed = self.arrivals().into_iter().find(|arrival| arrival.revision > sealed);
-        unsealed.map_or(self.fixed.time.get(), |arrival| arrival.time)
+        let mut since = self.fixed.time.get();
+        if sealed.0 + 1 >= self.revision().0 {
+            return since;
+        }
+        let (revisions, millis) = self.between.sum();
+        let (mut revision, mut time) =
+            (self.first_revision().0 + revisions, self.fixed.first_time.get().0 + millis);
+        let mut steps = self.between.steps().rev().filter(|step| step.0 > 0);
+        while revision > sealed.0
+            && let Some((revisions, millis)) = steps.next()
+        {
+            since = Timestamp(time);
+            (revision, time) = (revision - revisions, time - millis);
+        }
+        since
     }
 
     /// As [`Self::since`], but never too early. If the seal cuts into joined arrivals, it is the time of the last of them.
@@ -290,6 +329,8 @@ fn least_missed(past: &[Arrival], now: Timestamp, cuts: &Cuts<'_>) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
     use super::*;
 
     #[test]
@@ -302,6 +343,47 @@ mod tests {
         assert_eq!([1, 2, 5, 6].map(|sealed| old.since(Revision(sealed)).0), [200, 200, 200, 700]);
     }
 
+    #[test]
+    fn dates_are_the_same_from_either_end_and_when_read_back() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..300 {
+            let mut version = Version::from_numbers(Commit(1), [1, 1, 1, 1]);
+            let step = 1 << random.random_range(1..30);
+            for commit in (2..12).map(Commit) {
+                let revision = Revision(version.revision().0 + random.random_range(1..step));
+                let time = version.fixed.time.get().plus_millis(random.random_range(0..step));
+                let settled =
+                    Revision(random.random_range(0..revision.0) * u64::from(random.random_bool(0.1)));
+                let cuts = Cuts { deleted: Revision(0), settled, sealed: Revision(0), waivers: &[] };
+                let stamp = CommitStamp { commit, time, ..CommitStamp::default() };
+                let edited = version.edited(&stamp, PutVersion { revision, stamp: PutStamp::ZERO }, &cuts);
+                let older = std::mem::replace(&mut version, edited);
+
+                let dates = Vec::from_iter(version.arrivals().iter().map(|it| (it.revision, it.time)));
+                assert_eq!(Vec::from_iter(version.dates()), dates);
+                let read_back = Version { between: version.between[..].into(), ..version.clone() };
+                for sealed in dates.iter().flat_map(|it| [it.0.0 - 1, it.0.0]).map(Revision) {
+                    let since = dates.iter().find(|it| it.0 > sealed).map_or(time, |it| it.1);
+                    assert_eq!([version.since(sealed), read_back.since(sealed)], [since; 2]);
+                }
+                let mut new = Vec::new();
+                version.dates_not_in(Some(&older), |_, revision| new.push(revision));
+                let is_new = |date: &&_| !older.dates().any(|old| old == **date);
+                assert_eq!(new, Vec::from_iter(dates.iter().filter(is_new).map(|it| it.0)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_recent_revision_is_dated_without_reading_the_older_arrivals() {
+        let steps = postcard::to_stdvec(&[(10_u64, 100_i64); 30]).unwrap();
+        let version =
+            Version { between: steps[..].into(), ..Version::from_numbers(Commit(1), [400, 9000, 10, 1000]) };
+        let before = between::STEPS_READ.get();
+        assert_eq!(version.since(Revision(295)), Timestamp(3900));
+        assert_eq!(between::STEPS_READ.get() - before, 2);
+    }
+
     /// Revisions are even, so that a seal can fall between two. Each comes at the time of its number.
     #[test]
     fn the_latest_time_is_never_too_early_wherever_and_whenever_a_run_is_cut() {
@@ -309,7 +391,7 @@ mod tests {
         let of_version_1 =
             Version::with_unknown_between(Version::from_numbers(Commit(6), [6, 6, -2, 2]).fixed);
         // Revisions 4 to 8 are joined, just before its own.
-        let between = postcard::to_extend(&(6_u64, 2_i64), Vec::new()).unwrap().into();
+        let between = postcard::to_extend(&(6_u64, 2_i64), Vec::new()).unwrap()[..].into();
         let of_version_2 = Version { between, ..Version::from_numbers(Commit(10), [10, 10, -2, 2]) };
         let starts = [new, of_version_1, of_version_2];
         for (mut version, cut, cut_at, is_delete) in itertools::iproduct!(starts, 0..20, 4..24, [false, true])
