@@ -149,7 +149,7 @@ pub(super) fn is_mostly_coded(segment: &KeywordSegment) -> bool {
 
 /// Adds each word's key and [head](tidemark_text::Word::head) to the two lists.
 #[inline(never)]
-fn read_words(mut words: Words<'_>, keys: &mut Vec<WordKey>, heads: &mut Vec<u128>) {
+pub(super) fn read_words(mut words: Words<'_>, keys: &mut Vec<WordKey>, heads: &mut Vec<u128>) {
     wide(
         #[inline(always)]
         || loop {

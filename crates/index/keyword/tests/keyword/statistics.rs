@@ -1,11 +1,11 @@
 //! Statistics at old and new commits, through births, deaths, merges and restarts.
 
-use std::{cell::Cell, ops::Range};
+use std::{cell::Cell, ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::Commit;
-use tidemark_keyword::{Change, Tally};
+use tidemark_keyword::{Change, Subset, Tally};
 use tidemark_text::{Query, Syntax};
 
 use crate::{ranking::Exact, support::*};
@@ -155,4 +155,45 @@ fn a_dying_row_takes_away_the_sections_of_its_ranges() {
     tally.apply(Commit(2), &change);
     let left = tally.statistics(&query, Commit(2), &segments, |_| part.row_set(|n| n != 0), &mut || Ok(()));
     assert_eq!(left.unwrap(), Searcher::new(&parts, &[false, true]).statistics(&query));
+}
+
+#[test]
+fn a_subset_whose_rows_come_and_go_stays_exact_and_seldom_counts_a_term_again() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let text = |number: usize| {
+        let odd = ["Incontrovertibly incontrovertible", "Peña's U. S. C.", "überall Übermaß", "the court"];
+        random_text(random, 40, 6) + odd[number % 4]
+    };
+    let texts = Vec::from_iter((0..8000).map(text));
+    let (parts, exact) = (one_segment(&texts), Exact::new(&texts));
+    let query = "w1 w2 w1! pena usc court incontrovertible incontrovertib! uber! unheard NOT w3";
+    let query = Query::parse(query, Syntax::Legal).unwrap();
+    let all = exact.statistics(&query, &vec![true; texts.len()]);
+    for share in [0.004, 0.5] {
+        let (mut hidden, mut subset) = (random_flags(random, texts.len(), share), Arc::<Subset>::default());
+        for commit in 0..40 {
+            let is_sweeping = commit % 20 == 19;
+            if is_sweeping {
+                hidden = random_flags(random, texts.len(), share);
+            } else {
+                let others = Vec::from_iter((0..texts.len()).filter(|&it| hidden[it] == (commit % 2 == 0)));
+                hidden[others[random.random_range(0..others.len())]] ^= true;
+            }
+            subset = Arc::new(subset.changed_to(&parts[0].segment, parts[0].row_set(|it| hidden[it])));
+            let expected = exact.statistics(&query, &Vec::from_iter(hidden.iter().map(|it| !it)));
+            for search in 0..3 {
+                // It asks whether to stop before each count.
+                let (mut statistics, mut counted) = (all.clone(), 0);
+                let stop = &mut || {
+                    counted += 1;
+                    Ok(())
+                };
+                Subset::subtract(&[(subset.clone(), &parts[0].segment)], &mut statistics, &query, stop)
+                    .unwrap();
+                assert_eq!(statistics, expected, "{share}, commit {commit}");
+                let is_afresh = search == 0 && (commit == 0 || is_sweeping);
+                assert!(is_afresh || counted == 0, "{share}, commit {commit}: {counted} terms");
+            }
+        }
+    }
 }

@@ -123,6 +123,7 @@ impl Reader<'_> {
         if self.screen.is_none() && self.documents.doubt_log.is_empty() {
             return Ok(());
         }
+        let mut subsets = Vec::new();
         for (place, segment) in self.begun_keyword_segments().iter().enumerate() {
             let walled = self.screen.as_ref().and_then(|screen| screen.of_segment(place));
             let uncounted = walled.map_or(&segment.format.withheld.uncounted, |it| &it.uncounted);
@@ -132,8 +133,8 @@ impl Reader<'_> {
                 walled.inspect(|it| rows.union_with(&it.rows));
                 Ok(rows)
             })?;
-            subset.subtract_from(statistics, query, &segment.format.text, &mut || check(stop))?;
+            subsets.push((subset, &segment.format.text));
         }
-        Ok(())
+        Subset::subtract(&subsets, statistics, query, &mut || check(stop))
     }
 }
