@@ -139,6 +139,8 @@ pub struct Counted {
     /// [renewed](Since::renewed). A chain may have listed such a document, so it yields to any new one of its group.
     pub groups: Vec<Option<(Group, bool)>>,
     pub gaps: OldestGaps,
+    /// For a page of all groups behind a wall: the wrapping sum of the matches' keys, which changes if one of them crosses that wall.
+    pub key_sum: tidemark_core::Since<8, u64>,
 }
 
 /// A run of a field's values, in the order of their bytes, each with the number of documents that have it.

@@ -22,6 +22,7 @@ pub struct Place {
     pub view: View,
     pub offset: u32,
     /// Behind a wall, a hash of the hits before the place. A filing that crosses the wall leaves or joins a list at any commit.
+    /// For a sorted list of groups it is of all the matches, since any of them may decide which comes first in a group.
     pub passed: Since<8, Option<u64>>,
 }
 
@@ -38,10 +39,14 @@ impl Place {
 
     pub fn check_in(&self, ranking: &[Ranked]) -> Result<(), ApiError> {
         let before = || &ranking[..ranking.len().min(self.offset as usize)];
-        if self.passed.0.is_none() || self.passed == Self::after(self.view, before()).passed {
+        self.check_passed(|| Self::after(self.view, before()).passed.0)
+    }
+
+    pub fn check_passed(&self, now: impl FnOnce() -> Option<u64>) -> Result<(), ApiError> {
+        if self.passed.0.is_none() || self.passed.0 == now() {
             return Ok(());
         }
-        let message = "the earlier pages of this list have changed, so this one could skip or repeat hits. Begin the list again";
+        let message = "the earlier pages of this list may have changed, so this one could skip or repeat hits. Begin the list again";
         Err(ApiError::new(ErrorCode::ViewExpired, message))
     }
 }

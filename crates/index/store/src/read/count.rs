@@ -13,7 +13,7 @@ use tidemark_core::{Condition, DocKey, Filter, View, limits::MAX_VALUE_BYTES};
 use tidemark_fields::{Ranks, SortKey};
 use tidemark_requests::{
     Count, Counted, FacetPart, FacetWanted, Further, Group, ListGroups, ListedGroups, PageWanted, ReadError,
-    Selection, Since, SortPlace,
+    Scope, Selection, Since, SortPlace,
 };
 use tidemark_segment::Stopped;
 
@@ -121,6 +121,10 @@ impl Scoped<'_> {
             let (page, groups) = page.transpose()?.unwrap_or_default();
             let facets = request.facets.iter().map(facet).collect::<Result<_, _>>()?;
             let (total, gaps) = (selected.count() as u64, reader.oldest_gaps(request.gaps, stop)?);
+            let collapse = request.page.as_ref().and_then(|page| page.collapse.as_ref());
+            let needs_sum =
+                !matches!(self.scope, Scope::Whole) && collapse.is_some_and(|it| it.only.is_none());
+            let key_sum = tidemark_core::Since(if needs_sum { key_sum(&parts, stop)? } else { 0 });
             Ok(places(&page).map(|page| Counted {
                 total,
                 left_out: selected.left_out,
@@ -128,6 +132,7 @@ impl Scoped<'_> {
                 page,
                 groups,
                 gaps,
+                key_sum,
             }))
         })?
     }
@@ -164,6 +169,17 @@ impl Scoped<'_> {
             .then(|| self.orderings.take(self.stake, bytes.min(most / 4 * 3), most, stop));
         room.transpose()
     }
+}
+
+fn key_sum(parts: &[Part<'_>], stop: &dyn Fn() -> bool) -> Result<u64, Stopped> {
+    let keys =
+        parts.iter().flat_map(|(segment, rows)| rows.ones().map(|row| segment.catalog.key(row as u32)));
+    keys.enumerate().try_fold(0_u64, |sum, (count, key)| {
+        if count % ROWS_BETWEEN_CHECKS == 0 {
+            check(stop)?;
+        }
+        Ok(sum.wrapping_add(u128::from_be_bytes(key.0) as u64))
+    })
 }
 
 /// What it takes to order or count a field's values, a lot at a time.

@@ -2,18 +2,23 @@
 //!
 //! Every page chooses under the first page's seals, since a seal between pages may bring nothing new in. So if a group's hit
 //! is sealed before its page, no other takes its place, and that page says that the list lacks a group.
+//!
+//! A wall binds as it is now, so no page can choose under the first one's. A sorted list ends with 410 once a match has crossed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_api::{Hit, Warning, WarningCode};
-use tidemark_core::{DocKey, Filter, Scalar, View, limits::MAX_HITS};
+use tidemark_core::{DocKey, Filter, Scalar, Since, View, limits::MAX_HITS};
 use tidemark_wire::shard::{
     Collapse, Count, Fetch, Fetched, GapsWanted, Group, Grouping, ListGroups, PageWanted, Selection,
     SortPlace,
 };
 
 use super::attempt::{AtHand, Attempt};
-use crate::{ranking::Ranked, view::Failure};
+use crate::{
+    ranking::{Place, Ranked},
+    view::Failure,
+};
 
 /// About the most groups that the partitions together send in one round. Each takes 16 bytes.
 const GROUPS_AT_ONCE: u32 = 1 << 18;
@@ -23,6 +28,15 @@ fn groups_left_out() -> Warning {
     let message = "A seal since the first page has changed which filings come first in their groups, so this list lacks \
                    a group that still matches. Search again for the whole list, with `at` for the same commits.";
     Warning { code: WarningCode::GroupsLeftOut, field: None, message: message.into() }
+}
+
+/// A sorted page of the documents that come first in their groups.
+pub(super) struct Firsts {
+    /// They may be more than the page's limit.
+    pub places: Vec<SortPlace>,
+    /// What the next page must choose among.
+    pub chosen_in: Place,
+    pub warning: Option<Warning>,
 }
 
 impl Attempt<'_> {
@@ -86,8 +100,6 @@ impl Attempt<'_> {
         }
     }
 
-    /// A sorted page of the documents that come first in their groups. It may have more than the page's limit.
-    ///
     /// `selection` has the first page's view. Those that are sealed in `view` are left out, since a cursor quotes its page's last place.
     pub(super) async fn first_of_groups(
         &self,
@@ -95,13 +107,15 @@ impl Attempt<'_> {
         view: View,
         mut page: PageWanted,
         grouping: &Grouping,
-    ) -> Result<(Vec<SortPlace>, Option<Warning>), Failure> {
+    ) -> Result<Firsts, Failure> {
         let collapse = |only| Some(Collapse { grouping: grouping.clone(), only });
         let wanted = page.limit as usize;
         let (mut kept, mut is_lacking) = (Vec::new(), false);
         page.collapse = collapse(None);
         loop {
-            let mut next = self.firsts_of_partitions(selection, page.clone()).await?;
+            let (mut next, key_sum) = self.firsts_of_partitions(selection, page.clone()).await?;
+            let passed = self.pin.is_walled().then_some(key_sum);
+            self.plan.resume.map_or(Ok(()), |place| place.check_passed(|| passed))?;
             let is_last = next.len() < page.limit as usize;
             next.truncate(page.limit as usize);
             page.after = next.last().map(|(place, _)| place.clone());
@@ -112,7 +126,7 @@ impl Attempt<'_> {
             let mut firsts = BTreeMap::new();
             if !groups.is_empty() {
                 let rivals = PageWanted { after: None, collapse: collapse(Some(groups)), ..page.clone() };
-                let mut rivals = self.firsts_of_partitions(selection, rivals).await?;
+                let (mut rivals, _) = self.firsts_of_partitions(selection, rivals).await?;
                 rivals.sort_by_key(|(_, member)| member.map(|(_, is_renewed)| is_renewed));
                 for ((_, key), member) in rivals {
                     firsts.entry(member.map(|(group, _)| group)).or_insert(key);
@@ -135,12 +149,13 @@ impl Attempt<'_> {
                         ..page.clone()
                     };
                     let unsealed = Selection { view, ..selection.clone() };
-                    is_lacking = !self.firsts_of_partitions(&unsealed, any).await?.is_empty();
+                    is_lacking = !self.firsts_of_partitions(&unsealed, any).await?.0.is_empty();
                 }
             }
             kept.extend(next.into_iter().map(|(place, _)| place));
             if is_last || kept.len() >= wanted {
-                return Ok((kept, is_lacking.then(groups_left_out)));
+                let chosen_in = Place { passed: Since(passed), ..Place::new(selection.view, 0) };
+                return Ok(Firsts { places: kept, chosen_in, warning: is_lacking.then(groups_left_out) });
             }
             page.limit = (4 * page.limit).min(MAX_HITS as u32);
         }
@@ -164,11 +179,12 @@ impl Attempt<'_> {
         Ok(all)
     }
 
+    /// With the sum of the partitions' [`key_sum`](tidemark_wire::shard::Counted::key_sum)s.
     async fn firsts_of_partitions(
         &self,
         selection: &Selection,
         page: PageWanted,
-    ) -> Result<Vec<(SortPlace, Option<(Group, bool)>)>, Failure> {
+    ) -> Result<(Vec<(SortPlace, Option<(Group, bool)>)>, u64), Failure> {
         let count = Count {
             selection: selection.clone(),
             facets: Vec::new(),
@@ -177,10 +193,11 @@ impl Attempt<'_> {
             gaps: GapsWanted::default(),
         };
         let replies = self.pin.ask_all(&count).await?;
+        let key_sum = replies.iter().map(|reply| reply.key_sum.0).fold(0, u64::wrapping_add);
         let mut places =
             Vec::from_iter(replies.into_iter().flat_map(|reply| reply.page.into_iter().zip(reply.groups)));
         places.sort_unstable();
-        Ok(places)
+        Ok((places, key_sum))
     }
 }
 

@@ -16,6 +16,7 @@ use tidemark_wire::shard::{
 
 use super::{
     attempt::{Attempt, answer},
+    collapse::Firsts,
     legal::LegalAttempt,
     roles::Applied,
     since::voids_since,
@@ -68,6 +69,7 @@ impl Attempt<'_> {
             listed = Selection { view, ..first };
         }
         let (mut places, mut folded, mut about_groups) = (Vec::new(), None, None);
+        let mut chosen_in = Place::new(listed_in, 0);
         if let Some(grouping) = self.grouping().filter(|_| wanted.folded) {
             folded = Some(Box::pin(self.count_folded(count.selection.clone(), grouping)).await?);
         }
@@ -75,7 +77,7 @@ impl Attempt<'_> {
             && let Some(page) = count.page.take()
         {
             let selection = Selection { view: listed_in, ..listed };
-            (places, about_groups) =
+            Firsts { places, chosen_in, warning: about_groups } =
                 Box::pin(self.first_of_groups(&selection, view, page, &grouping)).await?;
         } else if listed != count.selection {
             let list = Count { selection: listed, facets: Vec::new(), page: count.page.take(), ..count };
@@ -92,7 +94,7 @@ impl Attempt<'_> {
         }
         let total = wanted.total.then(|| replies.iter().map(|reply| reply.total).sum());
         let mut response = match wanted.sort {
-            Some(_) => self.sorted_page(view, &applied, (places, listed_in), replies, evidence).await?,
+            Some(_) => self.sorted_page(view, &applied, (places, chosen_in), replies, evidence).await?,
             None => self.run_in(std::future::ready(Ok(view))).await?,
         };
         (response.total, response.folded) = (total, folded);
@@ -172,7 +174,7 @@ impl Attempt<'_> {
         &self,
         view: View,
         applied: &Applied<'_>,
-        (mut places, listed_in): (Vec<SortPlace>, View),
+        (mut places, chosen_in): (Vec<SortPlace>, Place),
         replies: Vec<Counted>,
         mut evidence: Evidence,
     ) -> Result<SearchResponse, Failure> {
@@ -182,8 +184,8 @@ impl Attempt<'_> {
         evidence.left_out = Some(PerIndex::from_fn(left_out));
 
         places.sort_unstable();
-        let cursor = (places.len() > plan.limit)
-            .then(|| plan.cursors.write(&(Place::new(listed_in, 0), &places[plan.limit - 1])));
+        let cursor =
+            (places.len() > plan.limit).then(|| plan.cursors.write(&(chosen_in, &places[plan.limit - 1])));
         let ranking = Vec::from_iter(places.into_iter().take(plan.limit).map(|(_, key)| Ranked::of(key)));
         let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
         let mut warnings = self.warnings(view, &applied.filter, &hits).await;

@@ -32,7 +32,6 @@ async fn a_list_loses_a_filing_that_moves_behind_the_wall_and_skips_no_other() {
 }
 
 #[tokio::test]
-#[should_panic = "a group is skipped"]
 async fn a_sorted_list_of_groups_skips_none_when_a_filing_comes_back_from_behind_the_wall() {
     let (cluster, _desk, ann) = with_walled_analyst().await;
     let filing = |(rank, (matter, docket))| Filing {
@@ -53,8 +52,10 @@ async fn a_sorted_list_of_groups_skips_none_when_a_filing_comes_back_from_behind
     let request = json!({"filter": {}, "sort": {"filed": "asc"}, "collapse": "docket", "limit": 1, "timeout_ms": 30_000});
     let first = ann.post("/v1/search", with(request.clone(), json!({"at": hold["at"]}))).await.unwrap();
     assert_eq!(ids(&first), names([1]));
+    let next = with(request, json!({"cursor": first["cursor"]}));
+    assert_eq!(ids(&ann.post("/v1/search", next.clone()).await.unwrap()), names([2]));
     move_to("M-1").await;
-    match ann.post("/v1/search", with(request, json!({"cursor": first["cursor"]}))).await {
+    match ann.post("/v1/search", next).await {
         Ok(page) => assert!(ids(&page) == names([2]), "a group is skipped"),
         Err(refusal) => refusal.assert(410, "view_expired", "earlier pages"),
     }
