@@ -1,13 +1,15 @@
 //! Under `--audit-reads`, records the filings whose values a facet or a warning quotes.
 //!
 //! A title or a docket tells of the few filings that have it. A court singles out none, and its millions of ids would fill the log.
+//! So a value that many have is recorded itself, as a hash. Whoever asks who learnt of a filing looks for its id and its values.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use tidemark_core::{Condition, Scalar};
+use futures::future::try_join;
+use tidemark_core::{Condition, Scalar, TextHash};
 use tidemark_wire::shard::{Count, Fetch, GapsWanted, PageWanted, Selection};
 
 use super::attempt::Attempt;
@@ -18,19 +20,35 @@ pub(super) const FEW: u16 = 10;
 /// Each comes with its fields, so this bounds the memory.
 const FETCHED_AT_ONCE: usize = 500;
 
+/// The first 16 digits of the SHA-256 of `FIELD=VALUE`.
+pub(super) fn hashed(field: &str, value: &str) -> String {
+    TextHash::hex_of(&format!("{field}={value}"))[..16].into()
+}
+
 impl Attempt<'_> {
     pub(super) async fn record_facets(
         &self,
         selection: &Selection,
         facets: &BTreeMap<String, BTreeMap<String, u64>>,
     ) -> Result<(), Failure> {
-        let mut ids = BTreeSet::new();
+        let (mut ids, mut common) = (BTreeSet::new(), Vec::new());
         for (field, counts) in facets {
-            let rare = counts.iter().filter(|(_, filings)| **filings <= FEW.into());
-            let values = rare.map(|(value, _)| Scalar::Text(value.clone())).collect();
+            let (rare, others): (Vec<_>, Vec<_>) = counts.iter().partition(|it| *it.1 <= FEW.into());
+            common.extend(others.into_iter().map(|(value, _)| hashed(field, value)));
+            let values = rare.into_iter().map(|(value, _)| Scalar::Text(value.clone())).collect();
             ids.extend(self.ids_with(selection.clone(), field, values).await?);
         }
-        self.pin.record("facets", &Vec::from_iter(ids)).await
+        self.record_quoted("facets", &Vec::from_iter(ids), &common).await
+    }
+
+    /// `ids` are of the filings behind rare values, and the `common` ones are [`hashed`].
+    pub(super) async fn record_quoted(
+        &self,
+        what: &str,
+        ids: &[String],
+        common: &[String],
+    ) -> Result<(), Failure> {
+        try_join(self.pin.record(what, ids), self.pin.record("values", common)).await.map(drop)
     }
 
     /// The ids of the filings in `selection` that have one of these values, each of which [`FEW`] have.

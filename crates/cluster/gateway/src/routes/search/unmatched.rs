@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     attempt::Attempt,
-    quoted::FEW,
+    quoted::{FEW, hashed},
     unproved::{has_parts, unproved_parts},
 };
 use crate::{audit, view::Failure};
@@ -245,8 +245,9 @@ impl Attempt<'_> {
     }
 
     async fn record_examples(&self, view: View, field: &str, examples: &[String]) -> Result<(), Failure> {
-        let mut rare = Vec::new();
-        for value in examples.iter().take(EXAMPLES).cloned().map(Scalar::Text) {
+        let (mut rare, mut common) = (Vec::new(), Vec::new());
+        for example in examples.iter().take(EXAMPLES) {
+            let value = Scalar::Text(example.clone());
             let filter = Filter(vec![(field.into(), Condition::AnyOf(vec![value.clone()]))]);
             let is_common = match self.can_sample() {
                 true => self.sample(view, filter, FEW + 1).await?.len() > FEW.into(),
@@ -255,10 +256,13 @@ impl Attempt<'_> {
                     .await?
                     .is_some(),
             };
-            rare.extend((!is_common).then_some(value));
+            match is_common {
+                true => common.push(hashed(field, example)),
+                false => rare.push(value),
+            }
         }
         let ids = self.ids_with(count(view, Arc::default()).selection, field, rare).await?;
-        self.pin.record("warning", &ids).await
+        self.record_quoted("warning", &ids, &common).await
     }
 
     /// Some values that the field has in filings that pass `filter`, the commonest first. None only if it has none.

@@ -101,6 +101,9 @@ async fn the_log_has_the_few_filings_behind_a_value_that_a_facet_or_a_warning_qu
     };
     ann.search(json!({"facets": ["docket"], "session": session})).await;
     assert_eq!(logged("facets"), r#""filing-0" "filing-1""#);
+    let common = format!("{:?}", &tidemark_core::TextHash::hex_of("docket=common")[..16]);
+    assert_eq!(logged("values"), common);
+    let lines_with_common = || audit_log(&cluster).matches(&common).count();
     for (docket, quoted, ids) in [("COMMON", r#""common""#, ""), ("rare", r#""Rare""#, r#""filing-0""#)] {
         let quotes_it = async || {
             let answer = ann.search(json!({"filter": {"docket": docket}, "session": session})).await;
@@ -108,6 +111,7 @@ async fn the_log_has_the_few_filings_behind_a_value_that_a_facet_or_a_warning_qu
         };
         eventually("a warning quotes the value", quotes_it).await;
         assert_eq!(logged("warning"), ids);
+        assert!(lines_with_common() > 1);
     }
 }
 
