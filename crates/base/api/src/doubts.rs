@@ -104,6 +104,10 @@ pub struct DoubtPage {
     pub filings: Vec<DoubtedFiling>,
     /// Null on the last page.
     pub cursor: Option<String>,
+    /// With `rule` and `whole`, once that rule is lifted: looks at the rule itself. Settled as wholly public, it withholds nothing more
+    /// from older receipts, not even the filings that had left its filter before it was made.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lifted: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -149,8 +153,12 @@ impl ListedDoubt {
 
     /// Whether it is for the rule with this id, or an earlier one with the same filter and extent.
     pub fn is_of(&self, id: &str) -> bool {
-        let suffix =
-            self.rule.as_ref().and_then(|name| id.to_ascii_lowercase().strip_prefix(name).map(String::from));
+        self.rule.as_ref().is_some_and(|name| Self::is_name_in(name, id))
+    }
+
+    /// Whether `id` is of a rule with this name, which all with one filter and extent share.
+    pub fn is_name_in(name: &str, id: &str) -> bool {
+        let suffix = id.to_ascii_lowercase().strip_prefix(name).map(String::from);
         suffix.is_some_and(|it| it.is_empty() || it.strip_prefix('-').is_some_and(|it| !it.contains('-')))
     }
 }
@@ -170,7 +178,7 @@ pub struct SettleRequest {
     /// With `public`: releases every revision that is not sealed, and not only the listed one and those after it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole: bool,
-    /// The `look` of each filing, as it was listed. There may be 200.
+    /// The `look` of each filing as it was listed, and any of a page's `lifted`. There may be 200.
     pub looks: Vec<String>,
 }
 

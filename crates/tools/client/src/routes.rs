@@ -149,21 +149,21 @@ impl Client {
 
     /// Every filing that is withheld until an admin decides.
     pub async fn withheld(&self) -> Result<Vec<DoubtedFiling>, Error> {
-        self.doubts("").await
+        Ok(self.doubts("").await?.filings)
     }
 
     /// Each filing with the highest revision that a rule withholds, also where a later one is shown.
     /// With `whole`, also those of which it would withhold only revisions that are yet to come.
-    pub async fn withheld_by_rule(&self, rule: &str, whole: bool) -> Result<Vec<DoubtedFiling>, Error> {
+    pub async fn withheld_by_rule(&self, rule: &str, whole: bool) -> Result<DoubtPage, Error> {
         self.doubts(&format!("?rule={}{}", escaped(rule), if whole { "&whole=true" } else { "" })).await
     }
 
-    async fn doubts(&self, first: &str) -> Result<Vec<DoubtedFiling>, Error> {
+    async fn doubts(&self, first: &str) -> Result<DoubtPage, Error> {
         let (mut filings, mut query) = (Vec::new(), first.to_owned());
         loop {
             let page: DoubtPage = self.get(format!("/v1/doubts{query}")).await?;
             filings.extend(page.filings);
-            let Some(cursor) = page.cursor else { return Ok(filings) };
+            let Some(cursor) = page.cursor else { return Ok(DoubtPage { filings, ..page }) };
             query = format!("{first}{}cursor={}", if first.is_empty() { '?' } else { '&' }, escaped(&cursor));
         }
     }

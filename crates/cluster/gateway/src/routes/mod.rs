@@ -23,3 +23,5 @@ mod shown;
 pub(crate) mod status;
 mod waivers;
 mod write;
+
+pub(crate) use check::findings_without_filings;

@@ -29,7 +29,7 @@ impl Services {
         self.log.seal_orders(deadline).await.map_err(no_orders)
     }
 
-    async fn orders_of(&self, rule: RuleId) -> Result<Orders, ApiError> {
+    pub(crate) async fn orders_of(&self, rule: RuleId) -> Result<Orders, ApiError> {
         self.log.orders_of(rule, soon()).await.map_err(no_orders)
     }
 

@@ -30,7 +30,7 @@ pub struct Settle {
     #[arg(value_name = "ID", group = "filings")]
     ids: Vec<String>,
     /// Every filing that this rule withholds. With --sealed or --whole, also the drafts of those that are shown. With --public, none that is
-    /// withheld for another cause too
+    /// withheld for another cause too. With --whole, a lifted rule also stops withholding from older receipts
     #[arg(long, group = "filings")]
     rule: Option<String>,
     /// Every filing that `tidemark seals withheld` lists
@@ -80,11 +80,15 @@ struct Report {
     refused: Vec<String>,
     /// `--rule` passed over them.
     left: Vec<String>,
+    /// The rule is lifted, and now withholds nothing from older receipts.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    rule_released: bool,
 }
 
 impl Report {
     fn describe(&self, decision: &str) -> String {
-        let settled = format!("Settled {} as {decision}.", count(self.settled.len() as u64, "filing"));
+        let rule = if self.rule_released { " Older receipts no longer heed the rule." } else { "" };
+        let settled = format!("Settled {} as {decision}.{rule}", count(self.settled.len() as u64, "filing"));
         match &self.left[..] {
             [] => settled,
             left => format!("{settled}\nWarning: {}.", left_out(left)),
@@ -123,7 +127,7 @@ fn some(names: &[String]) -> String {
 pub async fn list(client: &Client, format: &Format) -> Result<()> {
     let filings = patiently(async || client.withheld().await).await?;
     SeenFiles::of_cluster(client).await?.keep_listing(&filings);
-    format.print(&DoubtPage { filings, cursor: None }, |page| describe(&page.filings))
+    format.print(&page_of(filings), |page| describe(&page.filings))
 }
 
 pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()> {
@@ -132,12 +136,19 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
     let seen = files.read().context("nothing was settled")?;
     let command = format!("{decision} {}", args.rule.as_deref().unwrap_or_default());
     let mut report = Report::default();
-    let mut filings = chosen(client, &args, &mut report).await.context("nothing was settled")?;
+    let DoubtPage { mut filings, lifted, .. } =
+        chosen(client, &args, &mut report).await.context("nothing was settled")?;
     let unseen = filings.extract_if(.., |it| seen.has_changed(it, &command) && !args.has_no_effect_on(it));
     report.changed.extend(unseen.map(|filing| name(&filing)));
-    if args.ids.is_empty() && !filings.is_empty() && !args.yes {
+    if args.ids.is_empty() && !(filings.is_empty() && lifted.is_empty()) && !args.yes {
         note(rows(&filings));
-        let warning = if args.sealed { " That cannot be undone." } else { "" };
+        let warning = match (args.sealed, lifted.is_empty()) {
+            (true, _) => " That cannot be undone.",
+            (false, true) => "",
+            (false, false) => {
+                " Older receipts will then show every draft that only this rule kept from them."
+            }
+        };
         if !confirm(format!(
             "This settles {} as {decision}.{warning}",
             count(filings.len() as u64, "filing")
@@ -161,19 +172,25 @@ pub async fn settle(client: &Client, format: &Format, args: Settle) -> Result<()
             }
         }
     }
+    for looks in lifted.chunks(SettleRequest::MAX_LOOKS) {
+        let request = SettleRequest { finding, whole: args.whole, looks: looks.into() };
+        let answer = patiently(async || client.settle(&request).await).await;
+        answer.context("older receipts may still heed the rule; run this again")?;
+        report.rule_released = true;
+    }
     format.print(&report, |it| it.describe(decision))?;
     report.check()
 }
 
-async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<Vec<DoubtedFiling>> {
+async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<DoubtPage> {
     let needs_all = args.ids.is_empty() || args.ids.iter().any(|id| id.starts_with("key:"));
-    let mut all = match &args.rule {
-        Some(rule) if rule.parse::<RuleId>().is_err() => Vec::new(),
+    let DoubtPage { filings: mut all, lifted, .. } = match &args.rule {
+        Some(rule) if rule.parse::<RuleId>().is_err() => DoubtPage::default(),
         Some(rule) if args.sealed || args.whole => {
             patiently(async || by_rule(client, rule, args.whole).await).await?
         }
-        _ if needs_all => patiently(async || client.withheld().await).await?,
-        _ => Vec::new(),
+        _ if needs_all => page_of(patiently(async || client.withheld().await).await?),
+        _ => DoubtPage::default(),
     };
     if let Some(rule) = &args.rule {
         let mut is_known = false;
@@ -186,7 +203,7 @@ async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<V
             let left = all.extract_if(.., |it| !args.stays_within(rule, it));
             report.left.extend(left.filter(|it| it.id.is_some() || !it.only_drafts).map(|it| name(&it)));
         }
-        if all.is_empty() {
+        if all.is_empty() && lifted.is_empty() {
             ensure!(report.left.is_empty(), "{}", left_out(&report.left));
             let rules = patiently(async || client.seal_rule_list().await).await?;
             ensure!(
@@ -196,7 +213,7 @@ async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<V
         }
     }
     if args.ids.is_empty() {
-        return Ok(all);
+        return Ok(DoubtPage { lifted, ..page_of(all) });
     }
     let mut named = Vec::new();
     for id in BTreeSet::from_iter(&args.ids) {
@@ -206,17 +223,21 @@ async fn chosen(client: &Client, args: &Settle, report: &mut Report) -> Result<V
         };
         named.push(filing.with_context(|| format!("{id:?} is not withheld; see `tidemark seals withheld`"))?);
     }
-    Ok(named)
+    Ok(page_of(named))
 }
 
-async fn by_rule(client: &Client, rule: &str, whole: bool) -> Result<Vec<DoubtedFiling>, Error> {
+fn page_of(filings: Vec<DoubtedFiling>) -> DoubtPage {
+    DoubtPage { filings, ..DoubtPage::default() }
+}
+
+async fn by_rule(client: &Client, rule: &str, whole: bool) -> Result<DoubtPage, Error> {
     match client.withheld_by_rule(rule, whole).await {
         Err(Error::Refused { error, .. }) if error.message.contains("unknown field `whole`") => {
             note(
                 "Warning: a gateway of 0.6.0 lists neither the drafts of filings that are shown, nor revisions yet to come. \
                  To release those too, run this again after the upgrade.",
             );
-            client.withheld().await
+            client.withheld().await.map(page_of)
         }
         listed => listed,
     }

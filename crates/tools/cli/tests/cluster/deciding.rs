@@ -129,7 +129,9 @@ async fn a_mistaken_rule_is_undone_by_a_lift_and_a_whole_release() {
     assert_eq!(shown(&cluster).await, names([2]));
     assert_says(&desk.run(&cluster, &undo).await.unwrap(), &["2 filings as wholly public"]);
     assert_eq!((shown(&cluster).await, withheld(&cluster).await), (names(0..3), vec![]));
-    assert_says(&desk.run(&cluster, &undo).await.unwrap_err(), &["no rule has that id"]);
+    assert_says(&desk.run(&cluster, &undo).await.unwrap(), &["Settled 0 filings"]);
+    let unknown = undo.replace(&rule, "0123456789abcdef");
+    assert_says(&desk.run(&cluster, &unknown).await.unwrap_err(), &["no rule has that id"]);
     for misuse in ["--all --whole", "--all --sealed --whole", "--public"] {
         desk.run(&cluster, &format!("seals settle {misuse}")).await.unwrap_err();
     }

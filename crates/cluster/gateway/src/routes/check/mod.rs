@@ -12,7 +12,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::value::to_raw_value;
-use tidemark_api::{ApiError, CheckRequest, CheckResponse, Hit, Session};
+use tidemark_api::{ApiError, CheckRequest, CheckResponse, CheckedCitation, Hit, Session, Unchecked};
 use tidemark_brief::{Draft, Shelf};
 use tidemark_core::{
     DocKey, FieldRoles, Index, PerIndex, View,
@@ -92,6 +92,13 @@ impl Gateway {
             None => Ok(answer),
         }
     }
+}
+
+/// What a check makes of a draft if the cluster has none of its cases.
+pub(crate) fn findings_without_filings(draft: &Draft) -> (Vec<CheckedCitation>, Vec<Unchecked>) {
+    let meant = Vec::from_iter(draft.citations.iter().map(|_| Meant::default()));
+    let Report { citations, unchecked, .. } = Report::of(draft, &meant, &BTreeMap::new());
+    (citations, unchecked)
 }
 
 /// The answer, and the filings that it names.

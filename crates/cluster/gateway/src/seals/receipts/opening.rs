@@ -3,11 +3,11 @@
 //! Deletes and withholdings bind in every view at once, but a view that lags lacks the latest releases and puts. If those may
 //! bring a hit back, it is judged again in a view that has all that was acknowledged.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Fields, Hit, OpenedReceipt, ReceiptRequest, Session, Stage, Stages};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, PerIndex, PutStamp, Revision, Timestamp};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, PerIndex, PutStamp, Revision, Settled, Timestamp};
 use tidemark_env::Env;
 use tidemark_seals::{LaterRules, Orders};
 use tidemark_wire::shard::{Fetch, Fetched, Standing};
@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 
 use super::{
     contents::{Contents, read},
-    findings::add_findings,
+    findings::{less_the_hidden, only_of_the_shown},
     search::{source_ids, sources, stated, without_sources},
 };
 use crate::{
@@ -110,10 +110,10 @@ impl Case {
             return Some(false);
         }
         // A later rule's sweep may have come too late to find the cited text, so searches must show that very text.
-        if later == LaterRules::Swept && !self.cites(place, current?) {
+        if later != LaterRules::None && !self.cites(place, current?) {
             let cited = (revisions.keyword, stamp);
             let is_replaced = current.is_some_and(|it| (it.revisions.keyword, Some(it.stamp)) >= cited);
-            return is_replaced.then_some(false);
+            return (is_replaced && later != LaterRules::Lifted).then_some(false);
         }
         self.is_surely_undeleted(place, standing).then_some(true)
     }
@@ -157,7 +157,8 @@ async fn have_moved(
     keys: &[DocKey],
 ) -> Result<Vec<bool>, ApiError> {
     // Behind the wall, a filing that has moved would look like one whose vectors lag.
-    let (standings, current) = views.pinned(wanted, |pin| as_they_are(pin, keys)).await?;
+    let (standings, current) =
+        views.pinned(wanted, |pin| async move { as_they_are(&pin, keys).await }).await?;
     let has_moved = move |(standing, current): (Standing, Option<Fetched>)| match current {
         Some(current) => !filter.passes(&current.fields),
         None => standing.held.keyword.is_some(),
@@ -166,12 +167,21 @@ async fn have_moved(
 }
 
 async fn as_they_are(
-    pin: Pin<'_>,
+    pin: &Pin<'_>,
     keys: &[DocKey],
 ) -> Result<(Vec<Standing>, Vec<Option<Fetched>>), Failure> {
     let view = pin.view().await?;
     let current = pin.ask_by_key(keys.iter().copied(), |keys| Fetch { view, keys, snippets: None });
     try_join(pin.standings(view, keys.iter().copied()), current).await
+}
+
+/// The releases of whole rules, which are kept under these keys.
+async fn releases_under(pin: &Pin<'_>, keys: &BTreeSet<DocKey>) -> Result<Vec<Settled>, Failure> {
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
+    let standings = pin.standings(pin.view().await?, keys.iter().copied()).await?;
+    Ok(standings.into_iter().flat_map(|it| it.settled).collect())
 }
 
 impl Gateway {
@@ -228,9 +238,11 @@ impl Gateway {
                     false => judged.judge(place, &standings[place], None),
                 }
             }));
-            (stated(request), verdicts)
+            let unsure = judged.cited.iter().zip(&verdicts).filter(|it| it.1.is_none());
+            let lifted = BTreeSet::from_iter(unsure.flat_map(|it| judged.orders.lifted_keys(it.0.fields())));
+            (stated(request), verdicts, lifted)
         };
-        let (mut request, mut verdicts) = off_thread(self.env(), wanted.deadline, judge).await?;
+        let (mut request, mut verdicts, lifted) = off_thread(self.env(), wanted.deadline, judge).await?;
         let with_verdict = |verdicts: &[Option<bool>], verdict| -> (Vec<usize>, Vec<DocKey>) {
             (0..keys.len())
                 .filter(|&place| verdicts[place] == verdict)
@@ -246,10 +258,15 @@ impl Gateway {
                 break;
             }
             wanted.session = session;
-            let (standings, current) = reader.pinned(&wanted, |pin| as_they_are(pin, &keys)).await?;
+            let (keys, lifted) = (&keys, &lifted);
+            let look = reader.pinned(&wanted, |pin| async move {
+                try_join(as_they_are(&pin, keys), releases_under(&pin, lifted)).await
+            });
+            let ((standings, current), released) = look.await?;
             let case = case.clone();
             let judge = move || {
-                for ((place, standing), current) in unsure.into_iter().zip(standings).zip(current) {
+                for ((place, mut standing), current) in unsure.into_iter().zip(standings).zip(current) {
+                    standing.settled.extend(&released);
                     verdicts[place] = case.judge(place, &standing, current.as_ref());
                 }
                 verdicts
@@ -287,10 +304,16 @@ impl Gateway {
                 _ => opened.withheld.push(rank),
             }
         }
-        if let Some(findings) = findings {
-            add_findings(&mut opened, findings, is_from_beyond);
-        }
-        Ok((opened, shown_sources))
+        let Some(findings) = findings else { return Ok((opened, shown_sources)) };
+        let add_findings = move || {
+            let ((citations, unchecked), withheld) = match is_from_beyond {
+                true => only_of_the_shown(findings, &opened.hits, &opened.request)?,
+                false => less_the_hidden(findings, &opened.hits),
+            };
+            let (citations, unchecked) = (Some(citations), Some(unchecked));
+            Ok((OpenedReceipt { citations, unchecked, withheld, ..opened }, shown_sources))
+        };
+        off_thread(self.env(), wanted.deadline, add_findings).await?
     }
 }
 

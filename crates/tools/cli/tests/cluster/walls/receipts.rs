@@ -1,6 +1,7 @@
 //! What a receipt tells of filings that have been hidden since it was made.
 
 use super::*;
+use crate::analyst::assert_says;
 
 #[tokio::test]
 async fn a_receipt_withholds_a_filing_for_as_long_as_it_is_behind_the_wall() {
@@ -68,17 +69,36 @@ async fn a_colleagues_check_reads_the_same_whether_a_cited_filing_is_walled_or_u
 }
 
 #[tokio::test]
-#[should_panic(expected = "the wall shows")]
-async fn a_colleagues_check_does_not_tell_that_a_walled_filing_has_a_like_name() {
+async fn a_colleagues_check_does_not_tell_what_a_walled_filing_made_of_the_rest_of_the_draft() {
     let (cluster, _desk, ann) = with_walled_analyst().await;
-    let secret = case("secret", "Doe v. Northern Mills", &["512 U.S. 100"], "A frisk.");
-    let mut withheld = Vec::new();
-    for filing in [Filing::ranked(0), in_matter("M-7", secret)] {
-        let (text, session) = ("See Doe v. Southern Mills, 512 U.S. 100.", cluster.load(&[filing]).await);
-        let checked = cluster.post("/v1/check", json!({"text": text, "session": session, "receipt": true}));
-        withheld.push(open(&ann, &checked.await.unwrap()).await["withheld"].take());
+    let drafts = [
+        // A name that is much like the filing's.
+        "See Stahl v. Ohio, 392 U.S. 1. See Doe v. Southern Mills, 512 U.S. 100 (\"a frisk is allowed\").",
+        // A parallel citation of another case, before or after.
+        "See Stahl v. Ohio, 512 U.S. 100, 88 S. Ct. 1868 (1968).",
+        "See Stahl v. Ohio, 88 S. Ct. 1868, 512 U.S. 100 (1968).",
+        // A name that only the filing's title answers for.
+        "See 512 U.S. 100. That was settled in Doe v. Northern Mills, as all agree.",
+    ];
+    let known = case("known", "Stahl v. Ohio", &["392 U.S. 1", "88 S. Ct. 1868"], "A seizure.");
+    let secret = case("secret", "Doe v. Northern Mills", &["512 U.S. 100"], "A frisk is allowed.");
+    let mut opened = Vec::new();
+    for filing in [known, in_matter("M-7", secret)] {
+        let session = cluster.load(&[filing]).await;
+        for text in drafts {
+            let checked =
+                cluster.post("/v1/check", json!({"text": text, "session": session, "receipt": true}));
+            let seen = open(&ann, &checked.await.unwrap()).await;
+            opened.push(["citations", "unchecked", "withheld"].map(|key| seen[key].clone()));
+        }
     }
-    assert!(withheld[0] == withheld[1], "the wall shows");
+    let (unknown, walled) = opened.split_at(drafts.len());
+    let telling = Vec::from_iter((0..drafts.len()).filter(|&draft| unknown[draft] != walled[draft]));
+    assert!(telling.is_empty(), "the wall shows in drafts {telling:?}: {unknown:?} {walled:?}");
+    assert_eq!(
+        Vec::from_iter(walled.iter().map(|it| it[2].clone())),
+        [2, 1, 2, 1].map(|place| json!([place]))
+    );
 }
 
 #[tokio::test]
@@ -107,20 +127,48 @@ async fn a_whole_release_answers_its_own_rule_in_receipts_and_no_later_one() {
     assert_eq!(ids(&open(&cluster, &cited).await), names([]));
 }
 
-/// An open bug. The rule finds no text to withhold, so there is nothing for an admin to release.
 #[tokio::test]
-#[should_panic(expected = "the hit is withheld for good")]
-async fn a_lifted_rule_leaves_receipts_of_a_filing_that_it_never_withheld() {
+async fn a_rule_that_is_lifted_and_released_whole_leaves_older_receipts_as_they_were() {
     let settings = Settings { replicas: 1, retention_ms: 2000, ..SETTINGS };
     let (cluster, desk) = (Cluster::start_with(settings, |_| {}).await, Desk::new());
-    let filing = |revision, matter| in_matter(matter, Filing { revision, ..Filing::ranked(0) });
-    let session = cluster.load(&[filing(1, "M-7")]).await;
+    let run = async |command: &str| desk.run(&cluster, command).await.unwrap();
+    let filing = |rank, revision, matter| in_matter(matter, Filing { revision, ..Filing::ranked(rank) });
+    let session = cluster.load(&[0, 1, 2].map(|rank| filing(rank, 1, "M-7"))).await;
     let cited = cluster.search(json!({"session": session, "receipt": true})).await;
-    let moved = cluster.search(json!({"session": cluster.load(&[filing(2, "M-1")]).await})).await;
+    let shown = async || ids(&open(&cluster, &cited).await);
+    // The first leaves the filter, the second is patched and then released alone, and the third is sealed.
+    let patch = json!({"op": "patch", "id": name(1), "revision": 1, "set": {"judge": "Hand"}});
+    cluster.correct("keyword", vec![patch]).await;
+    let moved = cluster.search(json!({"session": cluster.load(&[filing(0, 2, "M-1")]).await})).await;
     cluster.outlive(&commits(&moved)).await;
-    desk.run(&cluster, "seal --where matter=M-7 --forever --yes").await.unwrap();
-    let rules = cluster.get("/v1/seal-rules").await.unwrap();
-    desk.run(&cluster, &format!("seals lift {}", rules["rules"][0]["id"].as_str().unwrap())).await.unwrap();
-    assert_eq!(cluster.get("/v1/doubts").await.unwrap()["filings"], json!([]));
-    assert_eq!(ids(&open(&cluster, &cited).await), names([0]), "the hit is withheld for good");
+    let make_rule = async || {
+        run("seal --where matter=M-7 --forever --yes").await;
+        cluster.get("/v1/seal-rules").await.unwrap()["rules"][0]["id"].as_str().unwrap().to_owned()
+    };
+    let rule = make_rule().await;
+    run(&format!("seals settle {} --public", name(1))).await;
+    run(&format!("seals settle {} --sealed", name(2))).await;
+    let looks =
+        async || cluster.get(&format!("/v1/doubts?rule={rule}&whole=true")).await.unwrap()["lifted"].take();
+    assert_eq!(looks().await, Value::Null);
+    run(&format!("seals lift {rule}")).await;
+    assert_eq!(shown().await, names([]));
+
+    let settlement = json!({"finding": "public", "looks": looks().await});
+    cluster.post("/v1/doubts/settle", settlement.clone()).await.unwrap_err().assert(
+        400,
+        "invalid_request",
+        "whole",
+    );
+    assert_says(
+        &run(&format!("seals settle --rule {rule} --public --whole --yes")).await,
+        &["Older receipts"],
+    );
+    assert_eq!(shown().await, names([0, 1]));
+
+    // A late copy of that call does not reach the same rule, made again.
+    let again = make_rule().await;
+    run(&format!("seals lift {again}")).await;
+    cluster.post("/v1/doubts/settle", with(settlement, json!({"whole": true}))).await.unwrap();
+    assert_eq!(shown().await, names([]));
 }
