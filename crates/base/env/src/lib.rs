@@ -18,9 +18,15 @@ mod share;
 mod slow;
 mod speed;
 mod testbed;
+mod theft;
 mod usage;
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
@@ -48,6 +54,7 @@ pub use scheduler::{
 pub use slow::warn_if_slow;
 pub use speed::Speed;
 pub use testbed::Testbed;
+use theft::Theft;
 pub use usage::ProcessUsage;
 
 /// One node's view of the world. Clones are cheap and share everything.
@@ -66,6 +73,8 @@ struct Parts {
     runtimes: Option<Runtimes>,
     /// Only in a simulation.
     speed: Option<Arc<Speed>>,
+    /// Only on a real machine, and once it has been asked for.
+    theft: OnceLock<Theft>,
 }
 
 impl Env {
@@ -88,6 +97,7 @@ impl Env {
                 lanes: Some(Lanes::new(cores.max(1))),
                 runtimes,
                 speed: None,
+                theft: OnceLock::new(),
             }),
             Arc::default(),
         )
@@ -113,7 +123,17 @@ impl Env {
         let random = Mutex::new(StdRng::seed_from_u64(seed));
         let levels = Levels::new(Program::RELEASE);
         Self(
-            Arc::new(Parts { clock, disk, network, random, levels, lanes: None, runtimes: None, speed }),
+            Arc::new(Parts {
+                clock,
+                disk,
+                network,
+                random,
+                levels,
+                lanes: None,
+                runtimes: None,
+                speed,
+                theft: OnceLock::new(),
+            }),
             Arc::default(),
         )
     }
@@ -271,6 +291,18 @@ impl Env {
     /// The CPU time that the calling thread has used, at the cost of a system call. Zero in a simulation.
     pub fn thread_cpu_time(&self) -> Duration {
         if self.0.lanes.is_some() { usage::thread_cpu_time() } else { Duration::ZERO }
+    }
+
+    /// The share of a core that the host or other programs have taken in the last 16 s. The first call starts measuring it.
+    /// In a simulation, that is done by [`Speed::pause`].
+    pub fn stolen_share(&self) -> f64 {
+        match (&self.0.lanes, &self.0.speed) {
+            (Some(_), _) => {
+                self.0.theft.get_or_init(|| Theft::watch(self.load(Lane::Search).threads)).share()
+            }
+            (_, Some(speed)) => speed.stolen_share(),
+            _ => 0.0,
+        }
     }
 
     /// All zero in a simulation.

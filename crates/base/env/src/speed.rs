@@ -1,7 +1,9 @@
 //! How fast a simulated process runs, if at all.
 
 use std::{
+    collections::VecDeque,
     future::poll_fn,
+    ops::Range,
     pin::pin,
     sync::Arc,
     task::{Poll, Waker},
@@ -10,20 +12,24 @@ use std::{
 
 use parking_lot::Mutex;
 use tidemark_core::Stake;
+use tokio::time::Instant;
 use tracing::Span;
 
-use crate::{Kind, Lane, scheduler::simulated::SimulatedCore};
+use crate::{Kind, Lane, scheduler::simulated::SimulatedCore, theft};
 
 /// A process starts unpaused, with jobs that take no time.
 pub struct Speed {
     /// Names the process in the log, which many share.
     span: Span,
+    started: Instant,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    paused: bool,
+    paused: Option<Instant>,
+    /// The recent ones that have ended, oldest first.
+    pauses: VecDeque<Range<Instant>>,
     is_overloaded: bool,
     held_back: Vec<Waker>,
     cpu_time: Duration,
@@ -36,18 +42,36 @@ struct State {
 
 impl Speed {
     pub(crate) fn new(span: Span) -> Self {
-        Self { span, state: Mutex::default() }
+        Self { span, started: Instant::now(), state: Mutex::default() }
     }
 
     /// Freezes the process's tasks and jobs, as SIGSTOP does. Its connections stay open, and time goes on.
     pub fn pause(&self) {
-        self.state.lock().paused = true;
+        self.state.lock().paused.get_or_insert_with(Instant::now);
     }
 
     pub fn resume(&self) {
         let mut state = self.state.lock();
-        state.paused = false;
+        let pause = state.paused.take().map(|since| since..Instant::now());
+        state.pauses.extend(pause);
+        while state.pauses.front().is_some_and(|pause| pause.end.elapsed() > theft::INTERVAL * theft::LOOKS) {
+            state.pauses.pop_front();
+        }
         state.held_back.drain(..).for_each(Waker::wake);
+    }
+
+    /// What the looks of [`theft`] would have found of the pauses.
+    pub(crate) fn stolen_share(&self) -> f64 {
+        let State { pauses, .. } = &*self.state.lock();
+        let made = self.started.elapsed().div_duration_f64(theft::INTERVAL) as u32;
+        let looks = (made.saturating_sub(theft::LOOKS)..made).map(|it| self.started + theft::INTERVAL * it);
+        let lost = looks.flat_map(|start| {
+            let end = start + theft::LOOK;
+            let from = pauses.partition_point(|pause| pause.end <= start);
+            let within = pauses.range(from..).take_while(move |pause| pause.start < end);
+            within.map(move |pause| pause.end.min(end) - pause.start.max(start))
+        });
+        lost.sum::<Duration>().div_duration_f64(theft::LOOK * theft::LOOKS)
     }
 
     /// Each job that computes takes a random time, up to this.
@@ -120,7 +144,7 @@ impl Speed {
         poll_fn(|context| {
             let Some(speed) = &speed else { return task.as_mut().poll(context) };
             let mut state = speed.state.lock();
-            if state.paused {
+            if state.paused.is_some() {
                 state.held_back.push(context.waker().clone());
                 return Poll::Pending;
             }

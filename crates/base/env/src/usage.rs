@@ -17,6 +17,10 @@ pub(crate) fn thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
 
+pub(crate) fn process_cpu_time() -> Duration {
+    read_clock(ClockId::ProcessCPUTime)
+}
+
 pub(crate) fn process_usage() -> ProcessUsage {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let kibibytes = |name| {
@@ -24,7 +28,7 @@ pub(crate) fn process_usage() -> ProcessUsage {
     };
     let bytes = |name| kibibytes(name).map_or(0, |count: u64| count << 10);
     ProcessUsage {
-        cpu: read_clock(ClockId::ProcessCPUTime),
+        cpu: process_cpu_time(),
         resident_bytes: bytes("VmRSS:"),
         anonymous_bytes: bytes("RssAnon:") + bytes("VmLck:"),
     }

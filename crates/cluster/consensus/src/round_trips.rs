@@ -6,6 +6,7 @@
 //!
 //! A machine that is short of cores, as when its host takes them, still has quick greetings: it sends them only while it runs.
 //! But it is late whenever it must wake. So each voter also times its own timers, and adds what they say a write would lose.
+//! A core that is taken in short slices makes no timer late, and still halves all work. So it adds what that would lose too.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -30,6 +31,11 @@ const WAKES_REMEMBERED: usize = 32;
 /// A timer that is later counts as this late, so that it takes several pauses to cost the lead, however long they are.
 const LATEST_WAKE: Duration = Duration::from_millis(50);
 
+/// What a write counts as losing if all of its leader's cores are taken. A share of them counts by its square, since each write
+/// takes longer, and waits behind more. So a leader that has lost half gives way to a voter that has lost under 30%, and one that has
+/// lost a quarter to none.
+const WITHOUT_CORES: Duration = Duration::from_millis(800);
+
 struct Greeted {
     answered: Instant,
     round_trip: Duration,
@@ -43,6 +49,8 @@ pub(crate) struct RoundTrips {
     greetings: Mutex<BTreeMap<Address, VecDeque<Greeted>>>,
     /// How late this node's last timers were, newest first.
     wakes: Mutex<VecDeque<Duration>>,
+    /// The share of its cores that has lately been taken.
+    stolen: Mutex<f64>,
 }
 
 impl RoundTrips {
@@ -51,6 +59,10 @@ impl RoundTrips {
         let mut wakes = self.wakes.lock();
         wakes.truncate(WAKES_REMEMBERED - 1);
         wakes.push_front(due.elapsed().min(LATEST_WAKE));
+    }
+
+    pub fn note_stolen(&self, share: f64) {
+        *self.stolen.lock() = share;
     }
 
     pub fn note(&self, voter: &Address, asked: Instant, its_majority: Option<Duration>) {
@@ -70,14 +82,15 @@ impl RoundTrips {
         recent.map(|greeted| greeted.round_trip).min()
     }
 
-    /// The round trip within which a majority of `voters` answers `me`, if one has lately, and the time that `me` loses in waking.
+    /// The round trip within which a majority of `voters` answers `me`, if one has lately, and the time that `me` loses for lack of cores.
     pub fn to_majority(&self, voters: &BTreeSet<Address>, me: &Address) -> Option<Duration> {
         let mut times = Vec::from_iter(
             voters.iter().filter_map(|it| if it == me { Some(Duration::ZERO) } else { self.to(it) }),
         );
         times.sort_unstable();
         let lateness = self.wakes.lock().iter().sum::<Duration>() / WAKES_REMEMBERED as u32;
-        Some(*times.get(voters.len() / 2)? + lateness * WAKES_PER_WRITE)
+        let theft = WITHOUT_CORES.mul_f64(self.stolen.lock().powi(2));
+        Some(*times.get(voters.len() / 2)? + lateness * WAKES_PER_WRITE + theft)
     }
 
     /// Those of `voters` that have reached a majority far sooner than `me` does, in all their recent greetings.

@@ -222,7 +222,12 @@ impl Voter {
     async fn greet_voters(self) {
         let Host { env, me, round_trips, .. } = &self.0.host;
         loop {
-            for voter in self.voters().into_iter().filter(|voter| voter != me) {
+            let others = Vec::from_iter(self.voters().into_iter().filter(|voter| voter != me));
+            // Measuring takes some CPU, which is of no use to a sole voter.
+            if !others.is_empty() {
+                round_trips.note_stolen(env.stolen_share());
+            }
+            for voter in others {
                 env.spawn(self.clone().greet(voter));
             }
             let due = Instant::now() + clock::INTERVAL;

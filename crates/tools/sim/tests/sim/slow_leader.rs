@@ -104,6 +104,50 @@ async fn leaders_stay_while_all_are_short_of_cores() {
     }
 }
 
+/// Cuts time into slices, and stops the node for so many tenths of them, at random.
+fn steal_tenths(cluster: &Cluster, node: &Address, tenths: u64, slice_ms: u64, seed: u64) {
+    let (speed, mut random) = (cluster.bed.speed(node), StdRng::seed_from_u64(seed));
+    tokio::spawn(async move {
+        loop {
+            if random.random_range(0..10) < tenths {
+                speed.pause();
+            } else {
+                speed.resume();
+            }
+            sleep(Duration::from_millis(slice_ms)).await;
+        }
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_loses_half_its_cores_in_short_slices_hands_over_within_half_a_minute() {
+    for (seed, slice_ms, others_tenths) in [(1, 1, 0), (2, 3, 0), (3, 3, 2), (4, 8, 1)] {
+        let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+        let slow = leaders(&client).await.keyword;
+        for (seed, log) in (10 * seed..).zip(cluster.with_role(Role::Log)) {
+            steal_tenths(&cluster, &log, if *log == slow { 5 } else { others_tenths }, slice_ms, seed);
+        }
+        sleep(seconds(30)).await;
+        let heirs = leaders(&client).await;
+        assert!(heirs.values().all(|heir| *heir != slow), "slices of {slice_ms} ms");
+        assert_leaders_stay(&client, &heirs, |_| {}).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_stay_while_all_lose_the_same_share_of_their_cores() {
+    for (seed, slice_ms, tenths) in [(1, 3, 5), (2, 3, 3), (3, 15, 5), (4, 15, 3)] {
+        let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+        let before = leaders(&client).await;
+        for (seed, log) in (10 * seed..).zip(cluster.with_role(Role::Log)) {
+            steal_tenths(&cluster, &log, tenths, slice_ms, seed);
+        }
+        for _ in 0..4 {
+            assert_leaders_stay(&client, &before, |_| {}).await;
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_is_paused_now_and_then_stays() {
     let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
