@@ -1,4 +1,5 @@
-//! Sending less to a gateway that answers, but slowly: one whose machine is starved, say, or far away.
+//! Sending less to a gateway that answers, but slowly: one whose machine is starved, say, or far away. Or to one
+//! that refuses more searches than the others, and so is quick with the rest.
 
 use std::time::Duration;
 
@@ -18,6 +19,11 @@ const STEEPNESS: f64 = 6.0;
 /// Enough to notice that a gateway has recovered, and too little to show in the 99th percentile.
 const LEAST_SHARE: f64 = 0.005;
 
+/// About how many of the latest searches make up the share that is refused. Each says only yes or no, so it takes many.
+const REMEMBERED_OUTCOMES: f64 = 512.0;
+/// Refusing a tenth more of the searches is like taking a fifth longer, which leaves a gateway a third as much.
+const REFUSAL_WEIGHT: f64 = 2.0;
+
 /// How long a gateway's searches take, or its writes.
 #[derive(Default)]
 pub(crate) struct Speed(Mutex<State>);
@@ -27,20 +33,44 @@ struct State {
     /// The mean of the times' logarithms, which one dear request hardly moves, and when it last changed.
     typical: Option<(f64, Instant)>,
     overtaken: Option<Instant>,
+    /// The mean share of the searches that were shed, and when it last changed.
+    shed: Option<(f64, Instant)>,
 }
 
 impl State {
     fn is_shunned(&self) -> bool {
         self.overtaken.is_some_and(|when| when.elapsed() < SHUNNED_FOR)
     }
+
+    /// The logarithm of its typical time, if that is known.
+    fn slowness(&self) -> Option<f64> {
+        if self.is_shunned() {
+            // No request takes a day, so it is slower than any other.
+            return Some(86_400_f64.ln());
+        }
+        Some(self.typical?.0)
+    }
+}
+
+/// Moves a mean of about so many values, which starts from `first`.
+fn move_mean(mean: &mut Option<(f64, Instant)>, first: f64, value: f64, remembered: f64) {
+    let now = Instant::now();
+    let (before, noted) = mean.unwrap_or((first, now));
+    let weight = ((now - noted).div_duration_f64(LONG_PAUSE) / 2.0).clamp(1.0 / remembered, 0.5);
+    *mean = Some((before + (value - before) * weight, now));
 }
 
 impl Speed {
     pub fn note(&self, took: Duration) {
-        let (typical, now) = (&mut self.0.lock().typical, Instant::now());
-        let (before, noted) = typical.unwrap_or((ALLOWANCE.as_secs_f64().ln(), now));
-        let weight = ((now - noted).div_duration_f64(LONG_PAUSE) / 2.0).clamp(1.0 / REMEMBERED, 0.5);
-        *typical = Some((before + ((took + ALLOWANCE).as_secs_f64().ln() - before) * weight, now));
+        let state = &mut *self.0.lock();
+        let logarithm = |time: Duration| (time + ALLOWANCE).as_secs_f64().ln();
+        move_mean(&mut state.typical, logarithm(Duration::ZERO), logarithm(took), REMEMBERED);
+        move_mean(&mut state.shed, 0.0, 0.0, REMEMBERED_OUTCOMES);
+    }
+
+    /// The gateway has refused a search for lack of capacity.
+    pub fn note_shed(&self) {
+        move_mean(&mut self.0.lock().shed, 0.0, 1.0, REMEMBERED_OUTCOMES);
     }
 
     /// Another gateway has answered a copy of a request that this one has had for so long.
@@ -60,12 +90,14 @@ impl Speed {
 
 /// Which of these gateways has this turn. Successive turns are spread evenly over their shares.
 pub(crate) fn choose<'a>(speeds: impl Iterator<Item = &'a Speed>, turn: u64) -> usize {
-    // No request takes a day, so a gateway that is shunned is slower than any other.
-    let time = |state: State| if state.is_shunned() { Some(86_400_f64.ln()) } else { Some(state.typical?.0) };
-    let times: Vec<_> = speeds.map(|speed| time(*speed.0.lock())).collect();
-    let best = times.iter().flatten().copied().fold(f64::INFINITY, f64::min);
-    let share =
-        |time: &Option<f64>| time.map_or(1.0, |time| (STEEPNESS * (best - time)).exp().max(LEAST_SHARE));
+    let states = Vec::from_iter(speeds.map(|speed| *speed.0.lock()));
+    // One that has answered nothing yet counts as the quickest.
+    let quickest = states.iter().filter_map(State::slowness).reduce(f64::min).unwrap_or(0.0);
+    let time =
+        |it: &State| it.slowness().unwrap_or(quickest) + REFUSAL_WEIGHT * it.shed.map_or(0.0, |it| it.0);
+    let times = Vec::from_iter(states.iter().map(time));
+    let best = times.iter().copied().fold(f64::INFINITY, f64::min);
+    let share = |time: &f64| (STEEPNESS * (best - time)).exp().max(LEAST_SHARE);
     // Multiples of the golden ratio fall evenly between 0 and 1.
     let fraction = turn.wrapping_mul(0x9E37_79B9_7F4A_7C15) as f64 / u64::MAX as f64;
     let mut left = fraction * times.iter().map(share).sum::<f64>();
@@ -114,6 +146,31 @@ mod tests {
             speeds[latest[turn as usize]].note(Duration::from_millis(100));
         }
         assert!(latest[700..].iter().filter(|chosen| **chosen == 1).count() > 15);
+    }
+
+    /// Sends 6,000 searches, of which each gateway sheds so many tenths, and counts each gateway's of the last half.
+    fn send_shedding(speeds: &[Speed; 3], tenths: [u64; 3]) -> [u32; 3] {
+        let (mut counts, mut owed) = ([0; 3], [0; 3]);
+        for turn in 0..6000 {
+            let chosen = choose(speeds.iter(), turn);
+            owed[chosen] += tenths[chosen];
+            match owed[chosen].checked_sub(10) {
+                Some(rest) => {
+                    owed[chosen] = rest;
+                    speeds[chosen].note_shed();
+                }
+                None => speeds[chosen].note(Duration::from_millis(30)),
+            }
+            counts[chosen] += u32::from(turn >= 3000);
+        }
+        counts
+    }
+
+    #[test]
+    fn a_gateway_gets_less_for_shedding_only_if_the_others_shed_less() {
+        assert!(send_shedding(&Default::default(), [0, 5, 0])[1] < 200);
+        assert!(send_shedding(&Default::default(), [0, 10, 0])[1] < 100);
+        assert!(send_shedding(&Default::default(), [5; 3]).iter().all(|count| (900..1100).contains(count)));
     }
 
     #[test]

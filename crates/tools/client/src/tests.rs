@@ -403,3 +403,13 @@ async fn a_load_has_the_cluster_vouch_for_each_of_its_commits() {
     // One stamp, five parts, the lost request and the empty write after it.
     assert!((1..=8).all(|commit| commit == 4 || checked.contains(&commit)), "{checked:?}");
 }
+
+#[tokio::test]
+async fn searches_leave_a_gateway_that_sheds_them() {
+    let (shedding, shed) = gateway(&[Some(ErrorCode::Overloaded); 1000]).await;
+    let client = Client::new(&ClientOptions::new([shedding, gateway(&[]).await.0])).unwrap();
+    for _ in 0..1000 {
+        let _ = client.send(&crate::Request::post("/v1/search", &json!({}))).await;
+    }
+    assert!(shed.lock().len() < 300, "it got {}", shed.lock().len());
+}

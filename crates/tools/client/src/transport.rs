@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::{Method, Uri, header, header::HeaderValue};
+use hyper::{Method, StatusCode, Uri, header, header::HeaderValue};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_api::ErrorBody;
@@ -278,6 +278,9 @@ impl Client {
                 gateway.speed_for(request).note(asked.elapsed());
             }
             return Ok(body);
+        }
+        if request.is_search() && head.status == StatusCode::TOO_MANY_REQUESTS {
+            gateway.search_speed.note_shed();
         }
         let status = head.status.as_u16();
         let seconds =
