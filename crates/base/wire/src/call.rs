@@ -22,7 +22,7 @@ pub enum Link {
 
 /// A request with its reply.
 ///
-/// Method numbers: 100s consensus, 200s map, 300s log, 400s shard.
+/// Method numbers: 100s consensus, 200s map, 300s log, 400s shard, 500s gateway.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     type Reply: Serialize + DeserializeOwned + Send + 'static;

@@ -17,6 +17,7 @@ pub mod replica;
 mod samples;
 pub mod seals;
 pub mod shard;
+pub mod shedding;
 pub mod splits;
 pub mod upgrade;
 

@@ -10,7 +10,7 @@ use tidemark_samples::Samples;
 
 use crate::{
     Call, Refusal, batch, erasure::*, fence::*, log::*, map::*, parking::*, receipts::*, recovery::*,
-    replica::*, seals::*, shard::*, splits::*, upgrade::*,
+    replica::*, seals::*, shard::*, shedding::*, splits::*, upgrade::*,
 };
 
 macro_rules! add_calls {
@@ -41,6 +41,8 @@ fn released_messages_keep_their_bytes() {
         EachPasses, ListChanges, ListGroups, ListRows, SampleFields, GetProgress, WatchProgress, GetCodebook, GetUsage,
         GetLacks, OwesHandover, DiskFails, GetMigration,
         LendFiles, CutLentFile, ReadLentFile, ReturnFiles, RelayRecords, RelayChanges,
+
+        EvenRefusals,
     }
     samples.add::<tidemark_vector::Directive>("directive.codebook");
     samples.add::<Removals>("directive.removals");

@@ -13,7 +13,8 @@ use tidemark_core::Index;
 use tidemark_env::Env;
 use tidemark_log::LastCommit;
 use tidemark_map::MapClient;
-use tidemark_rpc::Rpc;
+use tidemark_rpc::{Router, Rpc};
+use tidemark_wire::shedding::EvenRefusals;
 use tokio::time::sleep;
 
 use crate::{
@@ -91,11 +92,18 @@ impl Parts {
 
 impl Gateway {
     /// Starts following the cluster, until `env` stops. Calls are refused until the cluster exists.
-    pub fn start(env: Env, rpc: Rpc, map: MapClient) -> Self {
+    pub fn start(env: Env, rpc: Rpc, router: &Router, map: MapClient) -> Self {
         let (metrics, services, encoder, is_draining) = Default::default();
         let parts =
             Arc::new(Parts { env, map, metrics, services, encoder, is_draining, trials: Trials::default() });
         parts.env.spawn(parts.clone().follow_each_era(rpc));
+        let answering = Arc::downgrade(&parts);
+        router.route(move |call: EvenRefusals, _| {
+            let own = answering
+                .upgrade()
+                .and_then(|it| Some(it.services.latest()?.shards.even_refusals_with(&call)));
+            std::future::ready(Ok(own.unwrap_or_default()))
+        });
         Self { parts, last_commit: None }
     }
 

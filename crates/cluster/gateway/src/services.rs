@@ -61,6 +61,7 @@ impl Services {
         keeper.set_report(Report { ready: true, ..Report::default() });
         env.spawn(barrier.clone().hail_voters());
         env.spawn(report_loss(views.clone(), log.clone()));
+        env.spawn(shards.clone().even_refusals(map.clone(), keeper.identity().address.clone()));
         env.spawn(follow_map(map.clone(), keeper.clone(), shards.clone(), barrier));
         let hold_listings = Semaphore::new(MAX_HOLD_LISTINGS);
         Ok(Self { cluster, settings, rpc, keeper, map, log, shards, views, ingest, ring, hold_listings })

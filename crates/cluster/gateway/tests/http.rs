@@ -15,7 +15,7 @@ use tidemark_gateway::{
     keys::{self, Role},
 };
 use tidemark_map::MapClient;
-use tidemark_rpc::{Rpc, tls::self_signed};
+use tidemark_rpc::{Router, Rpc, tls::self_signed};
 use tidemark_wire::map::{self, Identity};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -48,7 +48,7 @@ async fn serve_until(
     let me = Identity { address: "gateway:1".into(), role: map::Role::Gateway, zone: None, spare: false };
     let map = MapClient::join(env.clone(), rpc.clone(), vec!["log:1".into()], me).await.unwrap();
     let address = server.local_addr();
-    tokio::spawn(server.serve(Gateway::start(env, rpc, map), stop, Duration::from_secs(60)));
+    tokio::spawn(server.serve(Gateway::start(env, rpc, &Router::new(), map), stop, Duration::from_secs(60)));
     address
 }
 

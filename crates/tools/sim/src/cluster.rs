@@ -225,7 +225,7 @@ impl Cluster {
                 let config = cluster()?.machines.lock()[&membership.identity().address].config.clone();
                 match tidemark_shard::run(env, rpc, router, membership.clone(), config).await? {}
             }
-            Role::Gateway => drop(gateway.set(Gateway::start(env, rpc, membership.clone()))),
+            Role::Gateway => drop(gateway.set(Gateway::start(env, rpc, &router, membership.clone()))),
         }
         let refused = async {
             match log.get() {

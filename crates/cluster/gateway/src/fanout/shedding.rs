@@ -10,6 +10,8 @@
 //! Each caller has such a share of its own, which goes by its own wait. Shards serve callers fairly, so only one that
 //! wants more than its share of their time has a long wait, and only it is refused, through whichever gateways it comes.
 //!
+//! Gateways [even out](super::evening) what they refuse for the shards. What one refuses for its own threads stays its own.
+//!
 //! A slow link or a slow search makes no queue, and sheds nothing.
 
 use std::{
@@ -21,6 +23,8 @@ use std::{
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_core::Stake;
+use tidemark_wire::shedding::Refusals;
+use tokio::time::Instant;
 
 use crate::error::overloaded;
 
@@ -52,6 +56,11 @@ const REFUSAL_COST: f64 = 0.25;
 /// A caller that has sent nothing for this many waves is forgotten. That is longer than `Retry-After`.
 const FORGOTTEN_WAVES: u32 = 1024;
 
+/// A caller that has been refused less than this share for a while is not worth a call to another gateway.
+const SLIGHT_SHARE: f64 = 0.001;
+/// Bounds that call. Those who send most come first.
+const MOST_EVENED: usize = 256;
+
 /// How long searches wait.
 #[derive(Clone, Copy, Default)]
 pub struct Waits {
@@ -82,50 +91,89 @@ struct State {
     /// proportion to its charge, so even callers that send one search each lose their part.
     charged: f64,
     is_refusing: bool,
+    last_wave: Option<Instant>,
+}
+
+/// The share of a caller's searches to refuse for the sake of one queue, and its two moving means.
+#[derive(Clone, Default)]
+struct Throttle {
+    share: f64,
+    lately: f64,
+    for_a_while: f64,
+}
+
+impl Throttle {
+    /// `whole` is the wait behind all callers.
+    fn pass_wave(&mut self, wait: Duration, whole: Duration) {
+        let regained = if wait < STANDING_QUEUE / 2 && whole > STANDING_QUEUE { REGAINED_SHARE } else { 0.0 };
+        let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((self.for_a_while / LASTING_SHARE).min(1.0));
+        let scale = FULL_QUEUE.saturating_sub(wait).div_duration_f64(FULL_QUEUE - (LONGEST_QUEUE - cut));
+        let let_in = (1.0 - self.lately).max(LEAST_SHARE) * scale + regained;
+        self.share = 1.0 - let_in.min(1.0);
+        self.lately += (self.share - self.lately) / REMEMBERED_WAVES;
+        self.for_a_while += (self.share - self.for_a_while) / LASTING_WAVES;
+    }
 }
 
 #[derive(Clone, Default)]
 struct Account {
-    /// The share of the caller's searches to refuse, and its two moving means.
-    share: f64,
-    lately: f64,
-    for_a_while: f64,
+    /// Only this one is evened with other gateways.
+    for_shards: Throttle,
+    for_gateway: Throttle,
     /// Fading sums of the seconds that shards have said the caller would wait, and of their whole queues at those times.
     own_waits: f64,
     whole_waits: f64,
     /// A fading sum of what its searches have cost this gateway.
     cost: f64,
+    /// A count of its searches, which fades by the clock, since gateways make waves at different paces.
+    offered: f64,
     silent_waves: u32,
 }
 
 impl Account {
     /// `usual_cost` is that of the caller of a typical search, and `weight` this one's [`Stake::share`].
-    fn wait(&self, waits: Waits, weight: f64, usual_cost: f64) -> Duration {
+    fn pass_wave(&mut self, waits: Waits, weight: f64, usual_cost: f64, idle: Duration) {
         let of_shards = self.own_waits / self.whole_waits.max(TELLING_QUEUE.as_secs_f64());
+        let at_shards = waits.least.max(waits.shards.mul_f64(of_shards.min(1.0)));
         // The gateway's threads serve all callers alike, so their queue is laid to those that cost it most.
         let of_gateway = ((self.cost + 1.0) / weight / usual_cost.max(f64::EPSILON)).powi(3);
-        waits
-            .least
-            .max(waits.shards.mul_f64(of_shards.min(1.0)))
-            .max(waits.gateway.mul_f64(of_gateway.min(1.0)))
-    }
-
-    /// `whole` is the wait behind all callers.
-    fn pass_wave(&mut self, wait: Duration, whole: Duration, idle: Duration) {
-        let regained = if wait < STANDING_QUEUE / 2 && whole > STANDING_QUEUE { REGAINED_SHARE } else { 0.0 };
+        let at_gateway = waits.gateway.mul_f64(of_gateway.min(1.0));
         // One report of a long queue must not count as many.
-        let missed = if wait < STANDING_QUEUE { idle.div_duration_f64(IDLE_WAVE) as u32 } else { 0 };
+        let is_short = at_shards.max(at_gateway) < STANDING_QUEUE;
+        let missed = if is_short { idle.div_duration_f64(IDLE_WAVE) as u32 } else { 0 };
         for _ in 0..=missed {
-            let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((self.for_a_while / LASTING_SHARE).min(1.0));
-            let scale = FULL_QUEUE.saturating_sub(wait).div_duration_f64(FULL_QUEUE - (LONGEST_QUEUE - cut));
-            let let_in = (1.0 - self.lately).max(LEAST_SHARE) * scale + regained;
-            self.share = 1.0 - let_in.min(1.0);
-            self.lately += (self.share - self.lately) / REMEMBERED_WAVES;
-            self.for_a_while += (self.share - self.for_a_while) / LASTING_WAVES;
+            self.for_shards.pass_wave(at_shards, waits.shards);
+            self.for_gateway.pass_wave(at_gateway, waits.gateway);
             self.own_waits -= self.own_waits / HEARD_WAVES;
             self.whole_waits -= self.whole_waits / HEARD_WAVES;
             self.cost -= self.cost / REMEMBERED_WAVES;
             self.silent_waves = self.silent_waves.saturating_add(1);
+        }
+    }
+
+    /// The share of the caller's searches to refuse.
+    fn share(&self) -> f64 {
+        1.0 - (1.0 - self.for_shards.share) * (1.0 - self.for_gateway.share)
+    }
+
+    fn refusals(&self, stake: Stake) -> Refusals {
+        let Throttle { lately, for_a_while, .. } = self.for_shards;
+        Refusals {
+            stake,
+            offered: self.offered as f32,
+            lately: lately as f32,
+            for_a_while: for_a_while as f32,
+        }
+    }
+
+    /// The mean is over searches, so the two gateways together let in as many as before.
+    fn even_with(&mut self, theirs: &Refusals) {
+        let weight = f64::from(theirs.offered) / (f64::from(theirs.offered) + self.offered);
+        let shares = [weight, theirs.lately.into(), theirs.for_a_while.into()];
+        if shares.iter().all(|share| (0.0..=1.0).contains(share)) {
+            let Throttle { lately, for_a_while, .. } = &mut self.for_shards;
+            *lately += (f64::from(theirs.lately) - *lately) * weight;
+            *for_a_while += (f64::from(theirs.for_a_while) - *for_a_while) * weight;
         }
     }
 }
@@ -136,17 +184,43 @@ pub struct Admitted;
 impl Shedding {
     /// Once for each wave. `idle` is how much later than its pace it began, for lack of requests.
     pub fn set_waits(&self, waits: Waits, idle: Duration) {
-        let State { accounts, newcomer, waits: latest, is_refusing, .. } = &mut *self.0.lock();
+        let State { accounts, newcomer, waits: latest, is_refusing, last_wave, .. } = &mut *self.0.lock();
         *latest = waits;
+        let now = Instant::now();
+        let fading = (-(now - last_wave.replace(now).unwrap_or(now)).as_secs_f64()).exp();
         accounts.retain(|_, account| account.silent_waves < FORGOTTEN_WAVES);
         let weight = |stake: &Stake| f64::from(stake.share.get());
         let squares: f64 = accounts.iter().map(|(stake, account)| account.cost.powi(2) / weight(stake)).sum();
         let usual_cost = squares / accounts.values().map(|account| account.cost).sum::<f64>().max(1.0);
         let all = accounts.iter_mut().map(|(stake, account)| (weight(stake), account));
         for (weight, account) in all.chain([(1.0, newcomer)]) {
-            account.pass_wave(account.wait(waits, weight, usual_cost), waits.longest(), idle);
+            account.pass_wave(waits, weight, usual_cost, idle);
+            account.offered *= fading;
         }
-        *is_refusing = accounts.values().any(|account| account.for_a_while > LASTING_SHARE / 2.0);
+        *is_refusing = accounts
+            .values()
+            .any(|it| it.for_shards.for_a_while + it.for_gateway.for_a_while > LASTING_SHARE / 2.0);
+    }
+
+    /// Those of the callers that are being refused for the shards' sake.
+    pub fn refusals(&self) -> Vec<Refusals> {
+        let State { accounts, .. } = &*self.0.lock();
+        let refused = accounts.iter().filter(|(_, account)| account.for_shards.for_a_while > SLIGHT_SHARE);
+        let mut refusals = Vec::from_iter(refused.map(|(stake, account)| account.refusals(*stake)));
+        refusals.sort_by(|a, b| b.offered.total_cmp(&a.offered));
+        refusals.truncate(MOST_EVENED);
+        refusals
+    }
+
+    /// Takes the mean of this gateway's refusals and another's. Returns its own as they were.
+    pub fn even_with(&self, theirs: &[Refusals]) -> Vec<Refusals> {
+        let State { accounts, .. } = &mut *self.0.lock();
+        Vec::from_iter(theirs.iter().filter_map(|theirs| {
+            let account = accounts.get_mut(&theirs.stake)?;
+            let own = account.refusals(theirs.stake);
+            account.even_with(theirs);
+            Some(own)
+        }))
     }
 
     /// Takes in how long some callers would wait at a shard whose whole queue is `whole`.
@@ -172,7 +246,8 @@ impl Shedding {
         let State { accounts, newcomer, charged, .. } = &mut *self.0.lock();
         let account = accounts.entry(stake).or_insert_with(|| newcomer.clone());
         account.silent_waves = 0;
-        *charged += account.share;
+        account.offered += 1.0;
+        *charged += account.share();
         if *charged < 1.0 {
             account.cost += 1.0;
             return Ok(Admitted);
@@ -307,6 +382,16 @@ mod tests {
             Vec::from_iter((0..60).map(|it| (Stake { caller: (wave * 60 + it) % 9000, ..ONLY }, 1)))
         });
         assert!(answers.values().sum::<u64>().abs_diff(4000) < 100);
+    }
+
+    #[test]
+    fn what_a_gateway_refuses_for_its_own_threads_is_not_passed_on() {
+        let shedding = Shedding::default();
+        shedding.admit(ONLY).unwrap();
+        (0..500).for_each(|_| {
+            shedding.set_waits(Waits { gateway: FULL_QUEUE, ..Waits::default() }, Duration::ZERO)
+        });
+        assert!(shedding.admit(ONLY).is_err() && shedding.refusals().is_empty());
     }
 
     #[test]

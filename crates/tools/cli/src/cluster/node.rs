@@ -217,7 +217,7 @@ async fn run_until_stopped(args: Args) -> Result<()> {
             Role::Gateway => {
                 let (folders, drain) = (args.gateway.models.clone(), args.gateway.drain);
                 let server = http::Server::bind(args.gateway.config()).await?;
-                let gateway = Gateway::start(env, rpc, membership.clone());
+                let gateway = Gateway::start(env, rpc, &router, membership.clone());
                 let _ = health.gateway.set(gateway.clone());
                 tokio::select! {
                     () = server.serve(gateway.clone(), stopping, drain) => {}

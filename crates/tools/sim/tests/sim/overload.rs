@@ -105,6 +105,56 @@ fn a_flood_costs_the_usual_key_no_search_through_whichever_gateways_they_come() 
     }
 }
 
+/// Offers each gateway its own load, from its own second on. Returns the share that each missed from the tenth second on.
+async fn shares_missed(gateways: &[Client], loads: [(f64, u64); 3], seed: u64) -> Vec<f64> {
+    let usual = &caller("usual", 1);
+    let each = gateways.chunks(1).zip(loads).zip(10 * seed..).map(async |((gateway, (load, from)), seed)| {
+        let (_, late) = tokio::join!(
+            offer(usual, gateway, load, from..10, seed),
+            offer(usual, gateway, load, 10..15, seed + 5)
+        );
+        late.missed as f64 / (late.missed + late.answered) as f64
+    });
+    join_all(each).await
+}
+
+#[test]
+fn every_gateway_refuses_the_same_share_of_an_overload() {
+    let cases = [[(0.6, 0), (0.3, 0), (0.3, 0)], [(1.2, 0), (0.2, 4), (0.1, 6)], [(0.37, 0); 3]];
+    for (seed, loads) in (1..).zip(cases) {
+        block_on(async {
+            let (_cluster, gateways) = cluster(3).await;
+            let excess = 1.0 - 1.0 / loads.iter().map(|(load, _)| load).sum::<f64>();
+            let shares = shares_missed(&gateways, loads, seed).await;
+            assert!(
+                shares.iter().all(|share| (0.7..1.3).contains(&(share / excess))),
+                "{excess}: {shares:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn gateways_refuse_evenly_beside_one_that_hangs() {
+    block_on(async {
+        let (cluster, gateways) = cluster(4).await;
+        cluster.bed.speed(&gateways[3].address).pause();
+        let shares = shares_missed(&gateways, [(1.2, 0), (0.2, 4), (0.1, 6)], 1).await;
+        assert!(shares.iter().all(|share| (0.25..0.42).contains(share)), "{shares:?}");
+    });
+}
+
+#[test]
+fn nothing_is_shed_while_one_replica_has_room() {
+    block_on(async {
+        let (cluster, gateways) = uneven_cluster().await;
+        // The three have 1 + 1/4 + 1/4 cores, which is half of the capacity.
+        cluster.with_role(Role::Shard)[1..].iter().for_each(|shard| cluster.bed.speed(shard).set_rivals(3));
+        let usual = offer(&caller("usual", 1), &gateways, 0.4, 0..10, 1).await;
+        assert_eq!(usual.missed, 0, "{usual:?}");
+    });
+}
+
 #[test]
 fn a_few_dear_searches_count_by_their_time() {
     block_on(async {
