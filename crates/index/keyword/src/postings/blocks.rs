@@ -4,7 +4,7 @@
 //! last one packs its gaps end to end. A list of several blocks starts with a table of them.
 
 #[cfg(target_arch = "x86_64")]
-mod dealt;
+pub(crate) mod dealt;
 
 use bitpacking::{BitPacker, BitPacker4x};
 use zerocopy::little_endian::U32;
@@ -159,6 +159,12 @@ impl<'a> Blocks<'a> {
         let (width, packed) = (packed[0], &packed[1..]);
         let count = (self.count - block * BLOCK).min(BLOCK);
         #[cfg(target_arch = "x86_64")]
+        if let Some(dealable) = self.dealable(block).filter(|_| dealt::is_supported()) {
+            // SAFETY: the feature is present.
+            unsafe { dealt::unpack_in_order(dealable, rows) };
+            return count;
+        }
+        #[cfg(target_arch = "x86_64")]
         if count == BLOCK && width <= super::x86::MAX_WIDTH && is_x86_feature_detected!("avx512f") {
             // SAFETY: the feature is present.
             unsafe { super::x86::unpack(previous, packed, width, rows) };
@@ -179,17 +185,20 @@ impl<'a> Blocks<'a> {
     #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
     pub fn deal(&self, block: usize, rows: &mut [u32; BLOCK]) -> bool {
         #[cfg(target_arch = "x86_64")]
-        if let (previous, [width, packed @ ..]) = self.start_of(block)
-            && (block + 1) * BLOCK <= self.count
-            && *width <= dealt::MAX_WIDTH
-            && packed.len() >= 8 * usize::from(*width) + 128
-            && dealt::is_supported()
-        {
+        if let Some(dealable) = self.dealable(block).filter(|_| dealt::is_supported()) {
             // SAFETY: the feature is present.
-            unsafe { dealt::unpack(previous, packed, *width, rows) };
+            unsafe { dealt::unpack(dealable, rows) };
             return true;
         }
         false
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub fn dealable(&self, block: usize) -> Option<dealt::Dealable<'a>> {
+        let (previous, packed) = self.start_of(block);
+        let (&width, packed) = packed.split_first()?;
+        dealt::Dealable::new(previous, packed, width).filter(|_| (block + 1) * BLOCK <= self.count)
     }
 
     /// The row that a block's gaps start from, and its bytes.

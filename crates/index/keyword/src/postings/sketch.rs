@@ -177,6 +177,19 @@ impl Steps {
     }
 }
 
+pub(crate) const FOUND_AT_ONCE: usize = 8;
+
+/// The place of the byte with a row's cell in the high half, and that of its table among the [`READ_CLASSES`] in the low one.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Found(u64);
+
+impl Found {
+    #[inline(always)]
+    pub fn is_full(self) -> bool {
+        self.0 & 8 << 8 != 0
+    }
+}
+
 /// The cells from some quad on, by strip. They may be followed by those of the other kind.
 pub(crate) enum Cells<'a> {
     Coarse(&'a [Line]),
@@ -262,11 +275,36 @@ impl<'a> Sketch<'a> {
         self.lines[self.steps.line_of(quad as u32 * QUAD_ROWS)..].as_flattened()
     }
 
+    /// Where some rows' cells are. It takes no branch, so it suits vectors.
+    #[inline(always)]
+    pub fn find(&self, rows: &[u32; FOUND_AT_ONCE]) -> [Found; FOUND_AT_ONCE] {
+        let mut found = [Found(0); _];
+        for (found, &row) in found.iter_mut().zip(rows) {
+            let (row, Steps { shift, full }) = (u64::from(row), self.steps);
+            let step = (row >> shift) % 64;
+            let (is_full, before) = (full >> step & 1, u64::from((full & !(u64::MAX << step)).count_ones()));
+            let own = row & ((1 << shift) - 1) & is_full.wrapping_neg();
+            let place =
+                (row + (before << shift) + own) / u64::from(STRIP_ROWS) * LINE as u64 + row % LINE as u64;
+            *found = Found(place << 32 | (8 * is_full + row / 64 % 8) << 8);
+        }
+        found
+    }
+
+    #[inline(always)]
+    pub fn prefetch_found(&self, found: Found) {
+        prefetch(self.lines.as_flattened(), (found.0 >> 32) as usize);
+    }
+
+    #[inline(always)]
+    pub fn byte(&self, found: Found) -> u8 {
+        self.lines.as_flattened()[(found.0 >> 32) as usize]
+    }
+
     /// It bounds the row's tf, as its quad's peak does.
     #[inline(always)]
-    pub fn class(&self, row: u32) -> u8 {
-        let byte = self.lines.as_flattened()[self.steps.place_of(row)];
-        READ_CLASSES[usize::from(self.steps.is_full(row))][usize::from(eighth_of(row))][usize::from(byte)]
+    pub fn class(&self, found: Found) -> u8 {
+        READ_CLASSES.as_flattened().as_flattened()[(found.0 as usize & 0xf00) | usize::from(self.byte(found))]
             % 16
     }
 
@@ -332,11 +370,11 @@ mod tests {
                 }
                 let mut exact = 0;
                 for (row, &tf) in (0..).zip(&all) {
-                    let quad = (row / QUAD_ROWS) as usize;
-                    let byte =
-                        sketch.bytes_from(quad)[usize::from(place_in_quad(row, sketch.is_full_at(quad)))];
-                    let (class, is_exact) = read_cell(byte, sketch.is_full_at(quad), eighth_of(row));
-                    assert_eq!(class, sketch.class(row));
+                    let cell = sketch.find(&[row; _])[row as usize % FOUND_AT_ONCE];
+                    let (class, is_exact) = read_cell(sketch.byte(cell), cell.is_full(), eighth_of(row));
+                    assert_eq!(class, sketch.class(cell));
+                    let in_quad = sketch.bytes_from((row / QUAD_ROWS) as usize);
+                    assert_eq!(sketch.byte(cell), in_quad[usize::from(place_in_quad(row, cell.is_full()))]);
                     let bound = CLASS_TFS[usize::from(class.min(sketch.peak(row)))];
                     assert!(if is_exact { bound == tf } else { bound >= tf }, "{tf} read as {bound}");
                     exact += u32::from(is_exact);

@@ -1,9 +1,9 @@
 //! Goes through a sparse list's postings, a piece at a time.
 
-use std::ops::Range;
+use std::{mem::MaybeUninit, ops::Range};
 
 use super::{
-    kernels::{Kernels, LANES, Out},
+    kernels::{Kernels, LANES},
     window::Table,
 };
 use crate::{
@@ -13,14 +13,20 @@ use crate::{
 
 /// How many blocks ahead one is asked for.
 const AHEAD: usize = 3;
-/// The postings that are copied between two tests for the end.
-const STEP: usize = 2 * LANES;
+/// A block within so many rows is *crowded*: a piece often has more of its postings than one step takes.
+const CROWDED_ROWS: u32 = 256 << 10;
+/// The steps that take a whole block.
+const ALL_STEPS: usize = BLOCK / LANES;
 
 #[derive(Clone)]
+#[repr(C, align(64))]
 pub(super) struct Cursor {
     /// One block's, and then `u32::MAX`.
-    rows: [u32; BLOCK + STEP],
+    rows: [u32; 2 * BLOCK],
     block: usize,
+    /// No later row is in that block.
+    last_row: u32,
+    is_crowded: bool,
     /// The first posting there that has not been taken. It is past the block's own only at the list's end.
     next: usize,
     /// The blocks before this one have been asked for, or passed.
@@ -29,7 +35,7 @@ pub(super) struct Cursor {
 
 impl Default for Cursor {
     fn default() -> Self {
-        Self { rows: [u32::MAX; _], block: 0, next: 0, fetched: 0 }
+        Self { rows: [u32::MAX; _], block: 0, last_row: 0, is_crowded: false, next: 0, fetched: 0 }
     }
 }
 
@@ -51,33 +57,23 @@ pub(super) struct Room<'r> {
     pub table: Table,
 }
 
-impl Room<'_> {
-    #[inline(always)]
-    fn at(&mut self, place: usize) -> Out<'_> {
-        let lanes = place..place + LANES;
-        Out {
-            offsets: self.offsets[lanes.clone()].first_chunk_mut().expect("they are so many"),
-            tfs: self.tfs[lanes.clone()].first_chunk_mut().expect("they are so many"),
-            bounds: self.bounds[lanes].first_chunk_mut().expect("they are so many"),
-        }
-    }
-}
-
 impl Cursor {
     /// Starts a list, whose first block has been asked for.
     #[inline(always)]
-    pub fn begin(&mut self, list: &Sparse<'_>, row: u32) {
+    pub fn begin(&mut self, kernels: impl Kernels, list: &Sparse<'_>, row: u32) {
         self.fetched = 1;
-        self.unpack(list, 0);
+        self.unpack(kernels, list, 0);
         self.expect(list, row);
     }
 
     #[inline(always)]
-    fn unpack(&mut self, list: &Sparse<'_>, block: usize) {
+    fn unpack(&mut self, kernels: impl Kernels, list: &Sparse<'_>, block: usize) {
         self.fetched = self.fetched.max(block + 1);
         self.fetch_before(list, block + 1 + AHEAD);
-        list.blocks.unpack(block, self.rows.first_chunk_mut().expect("it has a block"));
-        (self.block, self.next) = (block, 0);
+        (self.block, self.last_row, self.next) = (block, list.blocks.last_row(block), 0);
+        let rows = self.last_row - block.checked_sub(1).map_or(0, |before| list.blocks.last_row(before));
+        self.is_crowded = rows < CROWDED_ROWS;
+        kernels.unpack(&list.blocks, block, self.rows.first_chunk_mut().expect("it has a block"));
     }
 
     #[inline(always)]
@@ -103,14 +99,17 @@ impl Cursor {
     /// Passes over the postings before a row.
     #[inline(always)]
     pub fn seek(&mut self, kernels: impl Kernels, list: &Sparse<'_>, row: u32) {
-        if list.blocks.last_row(self.block) < row {
-            self.unpack(list, list.blocks.covering(row, self.block));
+        if self.last_row < row {
+            self.unpack(kernels, list, list.blocks.covering(row, self.block));
         }
         self.next = self.rank(kernels, row);
     }
 
     /// Writes the postings of a piece's rows, to whose start it has moved. If that has gaps, `slots` are its quads'. It may
-    /// write a [`STEP`] more than it says.
+    /// write a block more than it says.
+    ///
+    /// A branch on the unpacked rows is settled late, and so is dear when it is guessed wrong. Here one is taken only where
+    /// it is easy to guess.
     #[inline(always)]
     pub fn take(
         &mut self,
@@ -120,46 +119,83 @@ impl Cursor {
         slots: Option<&[u8; PEAKS_AT_ONCE]>,
         mut room: Room<'_>,
     ) -> usize {
-        let (mut count, table) = (0, room.table);
+        let mut count = 0;
+        while self.last_row < rows.end {
+            let left = BLOCK - self.next;
+            self.step::<ALL_STEPS>(kernels, list, (rows.start, slots), left, (&mut room, &mut count));
+            self.unpack(kernels, list, self.block + 1);
+        }
+        if self.is_crowded {
+            let own = self.rank(kernels, rows.end) - self.next;
+            self.step::<ALL_STEPS>(kernels, list, (rows.start, slots), own, (&mut room, &mut count));
+            return count;
+        }
         loop {
-            // A branch on this is settled far sooner than one on the rows.
-            let ends_here = list.blocks.last_row(self.block) >= rows.end;
-            let (first, tfs) = (self.next, &list.tfs[BLOCK * self.block..]);
-            let end = if ends_here { self.rank(kernels, rows.end) } else { BLOCK };
-            let mut next = first;
-            loop {
-                let (own, tfs) =
-                    (self.rows[next..next + STEP].as_chunks().0, tfs[next..next + STEP].as_chunks().0);
-                for half in 0..STEP / LANES {
-                    let (own, tfs) = (&own[half], tfs[half]);
-                    let bounds = kernels.look_up(&table, &tfs.map(|tf| tf.min(15)));
-                    if let Some(slots) = slots {
-                        count += kernels.keep((own, tfs, bounds), rows.start, slots, room.at(count));
-                    } else {
-                        let out = room.at(count + next - first + LANES * half);
-                        (*out.offsets, *out.tfs, *out.bounds) =
-                            (kernels.offsets(own, rows.start), tfs, bounds);
-                    }
-                }
-                next += STEP;
-                if next >= end {
-                    break;
-                }
-            }
-            count += if slots.is_none() { end - first } else { 0 };
-            if ends_here {
-                self.next = end;
+            let own = kernels.below(self.rows[self.next..].first_chunk().expect("they run on"), rows.end);
+            self.step::<1>(kernels, list, (rows.start, slots), own, (&mut room, &mut count));
+            if own < LANES {
                 return count;
             }
-            self.unpack(list, self.block + 1);
         }
+    }
+
+    /// Writes the next `passed` postings of its block, but for those in gaps. The steps must cover them.
+    #[inline(always)]
+    fn step<const STEPS: usize>(
+        &mut self,
+        kernels: impl Kernels,
+        list: &Sparse<'_>,
+        (first_row, slots): (u32, Option<&[u8; PEAKS_AT_ONCE]>),
+        passed: usize,
+        (room, count): (&mut Room<'_>, &mut usize),
+    ) {
+        let (first, lanes) = (self.next.min(BLOCK), STEPS * LANES);
+        let own: &[_; STEPS] = self.rows[first..].as_chunks().0.first_chunk().expect("they run on");
+        let (own_tfs, mut padded) = (&list.tfs[BLOCK * self.block + first..], MaybeUninit::uninit());
+        let own_tfs = match own_tfs.get(..lanes) {
+            Some(own_tfs) => own_tfs,
+            None => pad(own_tfs, &mut padded),
+        };
+        let own_tfs = own_tfs[..lanes].as_chunks::<LANES>().0;
+        let (offsets, tfs, bounds) = (
+            &mut room.offsets[*count..][..lanes],
+            &mut room.tfs[*count..][..lanes],
+            &mut room.bounds[*count..][..lanes],
+        );
+        let mut written = 0;
+        for step in 0..STEPS {
+            let at = if slots.is_some() { written.min(step * LANES) } else { step * LANES };
+            let (own, own_tfs) = match slots {
+                Some(slots) => {
+                    let (kept, count) = kernels.keep((&own[step], own_tfs[step]), first_row, slots);
+                    written += count;
+                    kept
+                }
+                None => (kernels.offsets(&own[step], first_row), own_tfs[step]),
+            };
+            offsets[at..][..LANES].copy_from_slice(&own);
+            tfs[at..][..LANES].copy_from_slice(&own_tfs);
+            bounds[at..][..LANES].copy_from_slice(&kernels.bounds(&room.table, own_tfs));
+        }
+        self.next = first + passed;
+        *count += if slots.is_some() { written } else { passed };
     }
 
     /// How many of the block's rows come before `row`.
     #[inline(always)]
     fn rank(&self, kernels: impl Kernels, row: u32) -> usize {
-        let eighths: &[[u32; LANES]; 8] = self.rows.as_chunks().0.first_chunk().expect("it has a block");
-        let eighth = eighths[..7].iter().map(|own| usize::from(own[LANES - 1] < row)).sum::<usize>();
-        LANES * eighth + kernels.below(&eighths[eighth % 8], row)
+        let (rows, mut step) = (self.rows.as_chunks::<LANES>().0, 0);
+        for own in &rows[..ALL_STEPS - 1] {
+            step += usize::from(own[LANES - 1] < row);
+        }
+        LANES * step + kernels.below(&rows[step % ALL_STEPS], row)
     }
+}
+
+/// The last list of a buffer has less than a block after its tfs.
+#[cold]
+fn pad<'p>(tfs: &[u8], padded: &'p mut MaybeUninit<[u8; BLOCK]>) -> &'p [u8] {
+    let padded = padded.write([0; _]);
+    padded[..tfs.len()].copy_from_slice(tfs);
+    padded
 }

@@ -1,10 +1,10 @@
 //! The quads of a segment that a search goes through, which are those that its filter leaves.
 
-use std::{array, iter, ops::Range};
+use std::{iter, ops::Range};
 
 use fixedbitset::FixedBitSet;
 
-use super::plan::Plan;
+use super::{kernels::Kernels, plan::Plan};
 use crate::{
     encoding::ones,
     postings::{PEAKS_AT_ONCE, QUAD_ROWS},
@@ -69,23 +69,14 @@ impl Piece {
 
     /// Each slot's quad, counted from the first.
     #[inline(always)]
-    pub fn quads(self) -> [u8; SLOTS] {
-        if !self.has_gaps() {
-            return array::from_fn(
-                |slot| if (slot as u8) < self.count() as u8 { slot as u8 } else { NOWHERE },
-            );
-        }
-        let mut quads = [NOWHERE; SLOTS];
-        quads.iter_mut().zip(ones(self.quads)).for_each(|(own, quad)| *own = quad as u8);
-        quads
+    pub fn quads(self, kernels: impl Kernels) -> [u8; SLOTS] {
+        kernels.places(self.quads)
     }
 
     /// Each quad's slot, from the first on.
     #[inline(always)]
-    pub fn slots(self) -> [u8; PEAKS_AT_ONCE] {
-        let mut slots = [NOWHERE; PEAKS_AT_ONCE];
-        ones(self.quads).zip(0..).for_each(|(quad, slot)| slots[quad as usize % PEAKS_AT_ONCE] = slot);
-        slots
+    pub fn slots(self, kernels: impl Kernels) -> [u8; PEAKS_AT_ONCE] {
+        kernels.ranks(self.quads)
     }
 }
 

@@ -5,7 +5,7 @@ use std::array;
 use super::{
     cursor::{Cursor, Room},
     grow,
-    kernels::{Kernels, LANES, SOUGHT_AT_ONCE},
+    kernels::{Kernels, SOUGHT_AT_ONCE},
     plan::Plan,
     route::SLOTS,
     window::Window,
@@ -17,6 +17,8 @@ use crate::{
 
 /// The postings that are added between two tests for the end.
 const STEP: usize = 8;
+/// The postings of the last list that are compared at a time.
+const LANES: usize = 16;
 /// The lines that memory delivers in the time of one such step.
 const LINES_A_STEP: usize = 4;
 /// With fewer postings than this for each quad, clearing their sums is quicker than clearing all.
@@ -72,10 +74,10 @@ pub(super) struct Scatter {
 
 impl Scatter {
     #[inline(always)]
-    pub fn begin_segment(&mut self, plan: &Plan<'_>, first_row: u32) {
+    pub fn begin_segment(&mut self, kernels: impl Kernels, plan: &Plan<'_>, first_row: u32) {
         grow(&mut self.cursors, plan.sparse.len(), Cursor::default());
         for (cursor, list) in self.cursors.iter_mut().zip(&plan.sparse) {
-            cursor.begin(list, first_row);
+            cursor.begin(kernels, list, first_row);
         }
         self.next_row = 0;
     }
@@ -106,7 +108,7 @@ impl Scatter {
         let classes = array::from_fn(|tf| if tf < 15 { CLASSES[tf] } else { LAST_CLASS });
         let (piece, start, mut count) = (window.piece(), self.postings(), 0);
         let follows_gap = std::mem::replace(&mut self.next_row, piece.rows().end) != piece.rows().start;
-        let slots = piece.has_gaps().then(|| piece.slots());
+        let slots = if piece.has_gaps() { Some(piece.slots(kernels)) } else { None };
         for (cursor, list) in self.cursors.iter_mut().zip(&plan.sparse) {
             if follows_gap {
                 cursor.seek(kernels, list, piece.rows().start);
@@ -310,20 +312,19 @@ fn add_each<const FETCHES: bool>(
         if FETCHES {
             (0..LINES_A_STEP).for_each(|line| prefetch(lines, LINES_A_STEP * step + line));
         }
-        for (&offset, &bound) in offsets.iter().zip(bounds) {
-            let sum = &mut sums[usize::from(offset)];
+        // With these loads ahead of the stores, none has to be checked against those.
+        let (offsets, mut bounds) = (offsets.map(usize::from), u64::from_le_bytes(*bounds));
+        for offset in offsets {
+            let sum = &mut sums[offset];
             let is_over;
-            (*sum, is_over) = sum.overflowing_add(bound);
+            (*sum, is_over) = sum.overflowing_add(bounds as u8);
+            bounds >>= 8;
             // A saturating sum takes twice the instructions, and nearly none is too large.
             if is_over {
-                saturate(sum);
+                std::hint::cold_path();
+                // SAFETY: it is a reference. A plain write would be joined with the addition.
+                unsafe { std::ptr::write_volatile(sum, u8::MAX) };
             }
         }
     }
-}
-
-#[cold]
-#[inline(never)]
-fn saturate(sum: &mut u8) {
-    *sum = u8::MAX;
 }

@@ -1,71 +1,103 @@
 //! The rows of a window that are alive, and the probes that drop them.
 
 use super::{plan::Sketched, window::Window};
-use crate::postings::Sketch;
+use crate::postings::{FOUND_AT_ONCE, Found, Sketch};
 
 /// How many probes are on their way from memory. A processor drops most prefetches of a longer burst.
 const AHEAD: usize = 24;
 
-#[derive(Clone, Copy)]
-struct Alive {
-    row: u32,
-    /// How far above the threshold it could still end.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(8))]
+struct Chance {
+    /// How far above the threshold a row could still end.
     slack: f32,
     /// The place of its piece in the window.
     piece: u32,
 }
 
+/// The arrays run on past the `count`.
 #[derive(Default)]
-pub(super) struct Survivors(Vec<Alive>);
+pub(super) struct Survivors {
+    count: usize,
+    rows: Vec<u32>,
+    chances: Vec<Chance>,
+    /// Their cells in the sketch that is being probed.
+    cells: Vec<Found>,
+}
 
 impl Survivors {
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.count = 0;
     }
 
     #[inline(always)]
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.count
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.capacity() * size_of::<Alive>()
+        size_of_val(&*self.rows) + size_of_val(&*self.chances) + size_of_val(&*self.cells)
     }
 
     /// Adds a row of the window's current piece, whose unswept sketches may add the `rest`.
     #[inline(always)]
     pub fn push(&mut self, window: &Window, row: u32, sum: u8, rest: f32) {
-        self.0.push(Alive { row, slack: window.slack(sum, rest), piece: window.current() as u32 });
+        if self.rows.len() <= self.count + FOUND_AT_ONCE {
+            self.widen();
+        }
+        self.rows[self.count] = row;
+        self.chances[self.count] = Chance { slack: window.slack(sum, rest), piece: window.current() as u32 };
+        self.count += 1;
+    }
+
+    #[cold]
+    fn widen(&mut self) {
+        let room = (2 * self.rows.len()).max(256);
+        self.rows.resize(room, 0);
+        self.chances.resize(room, Chance::default());
+        self.cells.resize(room + AHEAD, Found::default());
     }
 
     /// Drops the rows from `end` on, which a segment's last quad seems to have.
     pub fn end_at(&mut self, end: u32) {
-        self.0.retain(|alive| alive.row < end);
+        for at in 0..std::mem::take(&mut self.count) {
+            (self.rows[self.count], self.chances[self.count]) = (self.rows[at], self.chances[at]);
+            self.count += usize::from(self.rows[at] < end);
+        }
     }
 
     /// Starts loading the first probes after the `known` ones.
     #[inline(always)]
     pub fn prefetch(&self, sketch: &Sketch<'_>, known: usize) {
-        self.0[known..].iter().take(AHEAD).for_each(|alive| sketch.prefetch_row(alive.row));
+        self.rows[known..self.count].iter().take(AHEAD).for_each(|&row| sketch.prefetch_row(row));
     }
 
     /// Puts what a sketch says of each row in place of its peak, and drops the rows that then are not alive.
     #[inline(always)]
     pub fn probe(&mut self, &Sketched { sketch, weight, .. }: &Sketched<'_>, window: &Window) {
-        let (all, mut left) = (&mut self.0[..], 0);
-        for at in 0..all.len() {
-            sketch.prefetch_row(all[(at + AHEAD).min(all.len() - 1)].row);
-            let Alive { row, slack, piece } = all[at];
+        let (count, mut left) = (self.count, 0);
+        let cells = &mut self.cells[..count + AHEAD];
+        for (cells, rows) in
+            cells.as_chunks_mut().0[..count.div_ceil(FOUND_AT_ONCE)].iter_mut().zip(self.rows.as_chunks().0)
+        {
+            *cells = sketch.find(rows);
+        }
+        let last = cells[count - 1];
+        cells[count..][..AHEAD].fill(last);
+        let (rows, chances) = (&mut self.rows[..count], &mut self.chances[..count]);
+        for at in 0..count {
+            sketch.prefetch_found(cells[at + AHEAD]);
+            let (row, Chance { slack, piece }) = (rows[at], chances[at]);
             let shares = window.shares(piece as usize);
-            let [peak, own] = [sketch.peak(row), sketch.class(row)].map(|it| shares[usize::from(it)]);
+            let [peak, own] = [sketch.peak(row), sketch.class(cells[at])].map(|it| shares[usize::from(it)]);
             let slack = slack - weight * if peak > own { peak - own } else { 0.0 };
-            all[left.min(at)] = Alive { row, slack, piece };
+            (rows[left.min(at)], chances[left.min(at)]) = (row, Chance { slack, piece });
             left += usize::from(slack >= 0.0);
         }
-        self.0.truncate(left);
+        self.count = left;
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = u32> {
-        self.0.iter().map(|alive| alive.row)
+    pub fn rows(&self) -> &[u32] {
+        &self.rows[..self.count]
     }
 }

@@ -2,9 +2,13 @@
 //! most time in.
 //!
 //! About one strip in three has a row that is alive, and a branch on that would often be guessed wrong. So each step
-//! here stores what it has in any case, and moves on in its list only if that is wanted.
+//! here stores what it has in any case, and moves on in its list only if that is wanted. Where such rows are rare, it
+//! does branch, since the stores take as long as two sketches.
 
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+use std::{array, ops::Range};
+
+use tidemark_segment::prefetch;
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use super::{
     kernels::Kernels,
@@ -15,13 +19,15 @@ use super::{
     window::{Table, Window},
 };
 use crate::{
-    encoding::prefetch,
+    encoding::ones,
     postings::{COARSE_CLASSES, Cells, Line, QUAD_ROWS, STRIP_ROWS},
 };
 
 /// About this many quads of all the swept sketches together are on their way from memory.
 const QUADS_IN_FLIGHT: usize = 24;
 const LEAST_AHEAD: usize = 3;
+/// If the last piece had under one part that reached its need for so many quads, a branch on that is guessed well enough.
+const CALM_QUADS: usize = 2;
 /// A *part* is as much of a strip as eight registers hold, which is all or half of it. A piece has so many at most.
 const PARTS: usize = 4 * SLOTS;
 
@@ -31,12 +37,12 @@ pub(super) fn lead(swept: usize) -> usize {
     (QUADS_IN_FLIGHT / swept.max(1)).clamp(LEAST_AHEAD, MOST_AHEAD)
 }
 
-/// The sketches that are swept, from the current piece's first quad on.
+/// The sketches that are swept, by quad from the current piece's first on.
 #[derive(Default)]
 pub(super) struct Swept<'a> {
     /// With a table for each of a cell's rows.
-    coarse: Vec<([Table; 4], &'a [Line])>,
-    full: Vec<(Table, &'a [[Line; 2]])>,
+    coarse: Vec<([Table; 4], &'a [[Line; 2]])>,
+    full: Vec<(Table, &'a [[[Line; 2]; 2]])>,
 }
 
 /// What a piece's rows have to reach.
@@ -56,21 +62,13 @@ pub(super) struct Reaching {
     /// Each one's first offset.
     offsets: [u16; PARTS],
     count: usize,
-    registers: [Register; 8 * PARTS],
+    /// For each of their registers, a bit for each row that does.
+    lanes: [[u64; 8]; PARTS],
 }
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C, align(64))]
 struct Aligned(Strip);
-
-/// The rows of one register that are alive.
-#[derive(Clone, Copy, Default)]
-struct Register {
-    lanes: u64,
-    first_offset: u32,
-    /// Where its sums start.
-    first_sum: u32,
-}
 
 impl<'a> Swept<'a> {
     #[inline(always)]
@@ -80,7 +78,7 @@ impl<'a> Swept<'a> {
         for Sketched { sketch, list, .. } in swept {
             let table = window.table(*list);
             match sketch.cells_from(window.piece().first) {
-                Cells::Full(strips) => self.full.push((*table, strips)),
+                Cells::Full(strips) => self.full.push((*table, strips.as_chunks().0)),
                 Cells::Coarse(strips) => {
                     let peak = window.peaks(kernels, sketch).into_iter().fold(0, u8::max);
                     let most = table[usize::from(peak % 16)];
@@ -88,7 +86,7 @@ impl<'a> Swept<'a> {
                     for own in &mut tables {
                         *own = kernels.look_up(&table, own);
                     }
-                    self.coarse.push((tables, strips));
+                    self.coarse.push((tables, strips.as_chunks().0));
                 }
             }
         }
@@ -106,67 +104,94 @@ impl<'a> Swept<'a> {
         let (coarse, full, mut count) = (&self.coarse[..], &self.full[..], 0);
         let kept = <[[K::Bytes; 8]]>::mut_from_bytes(reaching.sums.as_mut_bytes()).expect("they are aligned");
         let quads = task.quads.iter().zip(task.later).zip(scattered.iter_mut().zip(task.needs));
+        let is_calm = CALM_QUADS * reaching.count < task.quads.len();
         for (slot, ((&quad, &later), (scattered, &need))) in quads.enumerate() {
-            let [strip, later] = [quad, later].map(|quad| 2 * (quad - task.quads[0]) as usize);
+            let [quad, later] = [quad, later].map(|quad| (quad - task.quads[0]) as usize);
             if task.wanted >> slot & 1 == 0 {
-                coarse.iter().for_each(|(_, strips)| (0..2).for_each(|line| prefetch(strips, later + line)));
-                full.iter().for_each(|(_, strips)| {
-                    (0..4).for_each(|line| prefetch(strips.as_flattened(), 2 * later + line))
-                });
+                coarse.iter().for_each(|(_, quads)| prefetch_lines(quads, later, 0..2));
+                full.iter().for_each(|(_, quads)| prefetch_lines(quads, later, 0..4));
                 continue;
             }
-            for (half, scattered) in scattered.iter_mut().enumerate() {
-                let (strips, offset) =
-                    ([strip + half, later + half], (2 * slot + half) as u16 * STRIP_ROWS as u16);
-                let sums = self.add::<K, 0>(kernels, strips, scattered);
-                (kept[count], reaching.offsets[count]) = (sums, offset);
-                count += usize::from(kernels.at_least(kernels.most(&sums), need) != 0);
-                if size_of::<K::Bytes>() < size_of::<Line>() {
-                    let sums = self.add::<K, 32>(kernels, strips, scattered);
-                    (kept[count], reaching.offsets[count]) = (sums, offset + 32);
+            let offset = slot as u16 * QUAD_ROWS as u16;
+            macro_rules! keep {
+                ($sums:expr, $offset:expr) => {
+                    let (sums, at) = ($sums, count % kept.len());
+                    (kept[at], reaching.offsets[at]) = (sums, $offset);
                     count += usize::from(kernels.at_least(kernels.most(&sums), need) != 0);
+                };
+            }
+            if size_of::<K::Bytes>() == size_of::<Line>() {
+                let [early, late] = self.add::<K, 0, 2>(kernels, [quad, later], 0, scattered);
+                if is_calm
+                    && kernels.at_least(kernels.most(&early), need)
+                        | kernels.at_least(kernels.most(&late), need)
+                        == 0
+                {
+                    continue;
                 }
+                keep!(early, offset);
+                keep!(late, offset + STRIP_ROWS as u16);
+                continue;
+            }
+            for strip in 0..2 {
+                let offset = offset + strip as u16 * STRIP_ROWS as u16;
+                keep!(self.add::<K, 0, 1>(kernels, [quad, later], strip, scattered)[0], offset);
+                keep!(self.add::<K, 32, 1>(kernels, [quad, later], strip, scattered)[0], offset + 32);
             }
         }
         reaching.count = count;
     }
 
-    /// The sums of a strip's part that has the lanes from `FIRST` on.
+    /// The sums of as many of a quad's strips as the registers hold, in the lanes from `LANE` on.
     #[inline(always)]
-    fn add<K: Kernels, const FIRST: usize>(
+    fn add<K: Kernels, const LANE: usize, const STRIPS: usize>(
         &self,
         kernels: K,
-        [strip, later]: [usize; 2],
-        scattered: &mut Strip,
-    ) -> [K::Bytes; 8] {
-        let width = size_of::<K::Bytes>();
-        let part = |line: &Line| K::Bytes::read_from_prefix(&line[FIRST..]).expect("it fits").0;
-        let mut sums = scattered.each_ref().map(part);
-        scattered.iter_mut().for_each(|line| line[FIRST..][..width].fill(0));
-        for (tables, strips) in &self.coarse {
-            if FIRST == 0 {
-                prefetch(strips, later);
+        [quad, later]: [usize; 2],
+        first: usize,
+        scattered: &mut [Strip; 2],
+    ) -> [[K::Bytes; 8]; STRIPS] {
+        let (width, strips) = (size_of::<K::Bytes>(), first..first + STRIPS);
+        let part = |line: &Line| K::Bytes::read_from_prefix(&line[LANE..]).expect("it fits").0;
+        let mut sums = [[K::Bytes::new_zeroed(); 8]; STRIPS];
+        for strip in 0..STRIPS {
+            for (sum, line) in sums[strip].iter_mut().zip(&mut scattered[first + strip]) {
+                *sum = part(line);
+                line[LANE..][..width].fill(0);
             }
-            kernels.add_coarse(&mut sums, part(&strips[strip]), tables);
         }
-        for (table, strips) in &self.full {
+        for (tables, quads) in &self.coarse {
+            if LANE == 0 {
+                prefetch_lines(quads, later, strips.clone());
+            }
+            for strip in 0..STRIPS {
+                kernels.add_coarse(&mut sums[strip], part(&quads[quad][first + strip]), tables);
+            }
+        }
+        for (table, quads) in &self.full {
             // Each part asks for as many bytes as it reads.
-            (FIRST / 32..(FIRST + width) / 32)
-                .for_each(|line| prefetch(strips.as_flattened(), 2 * later + line));
-            kernels.add_full(&mut sums, strips[strip].each_ref().map(part), table);
+            let line = 2 * first + LANE / 32;
+            prefetch_lines(quads, later, line..line + STRIPS * width / 32);
+            for strip in 0..STRIPS {
+                let [early, late] = &quads[quad][first + strip];
+                kernels.add_full(&mut sums[strip], [part(early), part(late)], table);
+            }
         }
         sums
     }
 }
 
+/// Starts loading some lines of a quad, which need not exist.
+#[inline(always)]
+fn prefetch_lines<Quad>(quads: &[Quad], quad: usize, lines: Range<usize>) {
+    for line in lines {
+        prefetch(quads.as_ptr().wrapping_add(quad).cast::<Line>().wrapping_add(line));
+    }
+}
+
 impl Default for Reaching {
     fn default() -> Self {
-        Self {
-            sums: [Aligned([[0; _]; _]); _],
-            offsets: [0; _],
-            count: 0,
-            registers: [Register::default(); _],
-        }
+        Self { sums: [Aligned([[0; _]; _]); _], offsets: [0; _], count: 0, lanes: [[0; _]; _] }
     }
 }
 
@@ -176,27 +201,31 @@ impl Reaching {
     #[inline(always)]
     pub fn rows<K: Kernels>(&mut self, kernels: K, task: &Task<'_>, mut visit: impl FnMut(u32, u8)) -> usize {
         let kept = <[[K::Bytes; 8]]>::ref_from_bytes(self.sums.as_bytes()).expect("they are aligned");
-        let mut count = 0;
-        for (part, (sums, &offset)) in (0..).zip(kept[..self.count].iter().zip(&self.offsets)) {
-            let (offset, need) =
-                (u32::from(offset), task.needs[usize::from(offset) / QUAD_ROWS as usize % SLOTS]);
-            let strip = (offset / STRIP_ROWS) as usize % (2 * SLOTS);
-            let passing = task.passing.map_or(&[usize::MAX; 8], |passing| &passing[strip]);
-            for (at, (&sums, &passing)) in (0..).zip(sums.iter().zip(passing)) {
-                let lanes = kernels.at_least(sums, need);
-                let (lanes, first_sum) =
-                    (lanes & passing as u64 >> (offset % 64), (8 * part + at) * size_of::<K::Bytes>() as u32);
-                self.registers[count % (8 * PARTS)] =
-                    Register { lanes, first_offset: offset + 64 * at, first_sum };
-                count += usize::from(lanes != 0);
+        for ((sums, &offset), lanes) in kept[..self.count].iter().zip(&self.offsets).zip(&mut self.lanes) {
+            let need = task.needs[usize::from(offset) / QUAD_ROWS as usize % SLOTS];
+            for (lanes, &sums) in lanes.iter_mut().zip(sums) {
+                *lanes = kernels.at_least(sums, need);
             }
         }
-        let mut next = 0;
-        while let Some(Register { lanes, first_offset, first_sum }) = self.registers[..count].get_mut(next) {
-            let lane = lanes.trailing_zeros();
-            visit(*first_offset + lane, self.sums.as_bytes()[(*first_sum + lane) as usize]);
-            *lanes &= *lanes - 1;
-            next += usize::from(*lanes == 0);
+        // A bit for each register that has a row.
+        let mut filled = [0; PARTS];
+        for ((lanes, &offset), filled) in
+            self.lanes[..self.count].iter_mut().zip(&self.offsets).zip(&mut filled)
+        {
+            if let Some(passing) = task.passing {
+                let passing = passing[usize::from(offset) / STRIP_ROWS as usize % (2 * SLOTS)];
+                *lanes = array::from_fn(|at| lanes[at] & passing[at] as u64 >> (offset % 64));
+            }
+            *filled = kernels.filled(lanes);
+        }
+        for (eight, &filled) in filled.as_chunks().0[..self.count.div_ceil(8)].iter().enumerate() {
+            for register in ones(u64::from_le_bytes(filled)).map(|bit| 64 * eight + bit as usize) {
+                let first = u32::from(self.offsets[register / 8]) + register as u32 % 8 * 64;
+                let sums = kept.as_flattened()[register].as_bytes();
+                for lane in ones(self.lanes.as_flattened()[register]) {
+                    visit(first + lane, sums[lane as usize % sums.len()]);
+                }
+            }
         }
         self.count
     }

@@ -81,7 +81,7 @@ impl Window {
     /// Works out the bounds for a piece, which is then the current one.
     #[inline(always)]
     pub fn enter(&mut self, kernels: impl Kernels, plan: &Plan<'_>, piece: Piece, damping: Damping) {
-        (self.pieces[self.count], self.slotted) = (piece, piece.quads());
+        (self.pieces[self.count], self.slotted) = (piece, piece.quads(kernels));
         let shortest = plan.lengths.shortest(piece.first);
         if self.shortest.replace(shortest) == Some(shortest) {
             return self.shares[self.count] = self.shares[self.count - 1];

@@ -94,55 +94,59 @@ impl Kernels for Avx2 {
 
     #[inline(always)]
     fn offsets(self, rows: &[u32; LANES], first: u32) -> [u16; LANES] {
-        let [low, high]: [__m256i; 2] = transmute!(*rows);
+        let [a, b, c, d]: [__m256i; 4] = transmute!(*rows);
         // SAFETY: the features are present.
         transmute!(unsafe {
             let first = _mm256_set1_epi32(first as i32);
-            let both = _mm256_packus_epi32(_mm256_sub_epi32(low, first), _mm256_sub_epi32(high, first));
-            _mm256_permute4x64_epi64::<0b11_01_10_00>(both)
+            let early = _mm256_packus_epi32(_mm256_sub_epi32(a, first), _mm256_sub_epi32(b, first));
+            let late = _mm256_packus_epi32(_mm256_sub_epi32(c, first), _mm256_sub_epi32(d, first));
+            [
+                _mm256_permute4x64_epi64::<0b11_01_10_00>(early),
+                _mm256_permute4x64_epi64::<0b11_01_10_00>(late),
+            ]
         })
     }
 
     #[inline(always)]
-    fn keep(
-        self,
-        (rows, tfs, bounds): In<'_>,
-        first: u32,
-        slots: &[u8; PEAKS_AT_ONCE],
-        out: Out<'_>,
-    ) -> usize {
-        let [low, high]: [__m256i; 2] = transmute!(*rows);
-        let mut count = 0;
+    fn bounds(self, table: &Table, tfs: [u8; LANES]) -> [u8; LANES] {
         // SAFETY: the features are present.
-        unsafe {
-            let (first, most) = (_mm256_set1_epi32(first as i32), _mm256_set1_epi32(u16::MAX.into()));
-            let low = _mm256_min_epu32(_mm256_sub_epi32(low, first), most);
-            let high = _mm256_min_epu32(_mm256_sub_epi32(high, first), most);
-            let rows = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(low, high));
-            let [low, high]: [__m128i; 2] = transmute!(_mm256_srli_epi16::<QUAD_SHIFT>(rows));
-            let slots: __m128i = transmute!(self.pick(slots, &transmute!(_mm_packus_epi16(low, high))));
-            let offsets: [__m128i; 2] = transmute!(_mm256_or_si256(
-                _mm256_slli_epi16::<QUAD_SHIFT>(_mm256_cvtepu8_epi16(slots)),
-                _mm256_and_si256(rows, _mm256_set1_epi16(QUAD_ROWS as i16 - 1)),
-            ));
-            let (kept, tfs, bounds) =
-                ((!_mm_movemask_epi8(slots)).to_le_bytes(), transmute!(tfs), transmute!(bounds));
-            // Each posting's tf and bound make a word, so that one shuffle serves those and the offsets.
-            let pairs = [_mm_unpacklo_epi8(tfs, bounds), _mm_unpackhi_epi8(tfs, bounds)];
-            let apart = _mm_setr_epi8(0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15);
-            for half in 0..2 {
-                let twice = _mm_add_epi8(packing(kept[half]), packing(kept[half]));
-                let words = _mm_unpacklo_epi8(twice, _mm_add_epi8(twice, _mm_set1_epi8(1)));
-                let offsets: [u16; 8] = transmute!(_mm_shuffle_epi8(offsets[half], words));
-                let [tfs, bounds]: [[u8; 8]; 2] =
-                    transmute!(_mm_shuffle_epi8(_mm_shuffle_epi8(pairs[half], words), apart));
-                out.offsets[count..][..8].copy_from_slice(&offsets);
-                out.tfs[count..][..8].copy_from_slice(&tfs);
-                out.bounds[count..][..8].copy_from_slice(&bounds);
-                count += kept[half].count_ones() as usize;
+        transmute!(unsafe {
+            let table = _mm256_broadcastsi128_si256(transmute!(*table));
+            _mm256_shuffle_epi8(table, _mm256_min_epu8(transmute!(tfs), _mm256_set1_epi8(15)))
+        })
+    }
+
+    #[inline(always)]
+    fn keep(self, (rows, tfs): In<'_>, first: u32, slots: &[u8; PEAKS_AT_ONCE]) -> (Out, usize) {
+        let (rows, tfs): ([[__m256i; 2]; 2], [__m128i; 2]) = (transmute!(*rows), transmute!(tfs));
+        let (mut out, mut count) = (([0; LANES], [0; LANES]), 0);
+        for ([low, high], tfs) in rows.into_iter().zip(tfs) {
+            // SAFETY: the features are present.
+            unsafe {
+                let (first, most) = (_mm256_set1_epi32(first as i32), _mm256_set1_epi32(u16::MAX.into()));
+                let low = _mm256_min_epu32(_mm256_sub_epi32(low, first), most);
+                let high = _mm256_min_epu32(_mm256_sub_epi32(high, first), most);
+                let rows = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(low, high));
+                let [low, high]: [__m128i; 2] = transmute!(_mm256_srli_epi16::<QUAD_SHIFT>(rows));
+                let slots: __m128i = transmute!(self.pick(slots, &transmute!(_mm_packus_epi16(low, high))));
+                let offsets: [__m128i; 2] = transmute!(_mm256_or_si256(
+                    _mm256_slli_epi16::<QUAD_SHIFT>(_mm256_cvtepu8_epi16(slots)),
+                    _mm256_and_si256(rows, _mm256_set1_epi16(QUAD_ROWS as i16 - 1)),
+                ));
+                let (kept, tfs) =
+                    ((!_mm_movemask_epi8(slots)).to_le_bytes(), [tfs, _mm_srli_si128::<8>(tfs)]);
+                for half in 0..2 {
+                    let twice = _mm_add_epi8(packing(kept[half]), packing(kept[half]));
+                    let words = _mm_unpacklo_epi8(twice, _mm_add_epi8(twice, _mm_set1_epi8(1)));
+                    let offsets: [u16; 8] = transmute!(_mm_shuffle_epi8(offsets[half], words));
+                    let [tfs, _]: [[u8; 8]; 2] = transmute!(_mm_shuffle_epi8(tfs[half], packing(kept[half])));
+                    out.0[count..][..8].copy_from_slice(&offsets);
+                    out.1[count..][..8].copy_from_slice(&tfs);
+                    count += kept[half].count_ones() as usize;
+                }
             }
         }
-        count
+        (out, count)
     }
 
     #[inline(always)]
@@ -160,13 +164,16 @@ impl Kernels for Avx2 {
 
     #[inline(always)]
     fn below(self, rows: &[u32; LANES], row: u32) -> usize {
-        let [low, high]: [__m256i; 2] = transmute!(*rows);
+        let rows: [__m256i; 4] = transmute!(*rows);
         // SAFETY: the features are present.
         unsafe {
-            let row = _mm256_set1_epi32(row as i32);
-            let low = _mm256_cmpeq_epi32(_mm256_min_epu32(low, row), row);
-            let high = _mm256_cmpeq_epi32(_mm256_min_epu32(high, row), row);
-            _mm256_movemask_epi8(_mm256_packs_epi32(low, high)).count_zeros() as usize / 2
+            let (row, mut reach) = (_mm256_set1_epi32(row as i32), rows);
+            for own in &mut reach {
+                *own = _mm256_cmpeq_epi32(_mm256_min_epu32(*own, row), row);
+            }
+            let [a, b, c, d] = reach;
+            _mm256_movemask_epi8(_mm256_packs_epi16(_mm256_packs_epi32(a, b), _mm256_packs_epi32(c, d)))
+                .count_zeros() as usize
         }
     }
 

@@ -9,9 +9,9 @@ use super::{
     avx2::{Avx2, QUAD_SHIFT, has_avx2},
 };
 use crate::{
-    postings::{PEAKS_AT_ONCE, QUAD_ROWS},
+    postings::{BLOCK, Blocks, PEAKS_AT_ONCE, QUAD_ROWS, dealt},
     search::{
-        route::SLOTS,
+        route::{NOWHERE, SLOTS},
         window::{Shares, Table},
     },
 };
@@ -24,6 +24,15 @@ pub fn has_avx512() -> bool {
         && is_x86_feature_detected!("avx512vbmi2")
         && is_x86_feature_detected!("avx512vpopcntdq")
 }
+
+/// Each lane's place.
+const COUNTING: [u8; 64] = {
+    let (mut places, mut place) = ([0; 64], 0);
+    while place < places.len() {
+        (places[place], place) = (place as u8, place + 1);
+    }
+    places
+};
 
 /// Made only after its features have been found. They include those of [`Avx2`].
 #[derive(Clone, Copy)]
@@ -49,12 +58,12 @@ impl Kernels for Avx512 {
     fn add_coarse(self, sums: &mut [__m512i; 8], cells: __m512i, tables: &[Table; 4]) {
         // SAFETY: the features are present.
         unsafe {
-            let low = _mm512_and_si512(cells, _mm512_set1_epi8(15));
-            let high = _mm512_and_si512(_mm512_srli_epi16::<4>(cells), _mm512_set1_epi8(15));
+            // This shuffle reads six bits, and the table comes four times over, so the other cell needs no masking.
+            let high = _mm512_srli_epi16::<4>(cells);
             for (row, &table) in tables.iter().enumerate() {
                 let table = _mm512_broadcast_i32x4(transmute!(table));
-                sums[row] = _mm512_adds_epu8(sums[row], _mm512_shuffle_epi8(table, low));
-                sums[4 + row] = _mm512_adds_epu8(sums[4 + row], _mm512_shuffle_epi8(table, high));
+                sums[row] = _mm512_adds_epu8(sums[row], _mm512_permutexvar_epi8(cells, table));
+                sums[4 + row] = _mm512_adds_epu8(sums[4 + row], _mm512_permutexvar_epi8(high, table));
             }
         }
     }
@@ -89,36 +98,68 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn offsets(self, rows: &[u32; LANES], first: u32) -> [u16; LANES] {
+    fn places(self, bits: u64) -> [u8; SLOTS] {
         // SAFETY: the features are present.
         transmute!(unsafe {
-            _mm512_cvtepi32_epi16(_mm512_sub_epi32(transmute!(*rows), _mm512_set1_epi32(first as i32)))
+            _mm512_castsi512_si128(_mm512_mask_compress_epi8(
+                transmute!([NOWHERE; 64]),
+                bits,
+                transmute!(COUNTING),
+            ))
         })
     }
 
     #[inline(always)]
-    fn keep(
-        self,
-        (rows, tfs, bounds): In<'_>,
-        first: u32,
-        slots: &[u8; PEAKS_AT_ONCE],
-        out: Out<'_>,
-    ) -> usize {
+    fn ranks(self, bits: u64) -> [u8; 64] {
+        // SAFETY: the features are present.
+        transmute!(unsafe { _mm512_mask_expand_epi8(transmute!([NOWHERE; 64]), bits, transmute!(COUNTING)) })
+    }
+
+    #[inline(always)]
+    fn filled(self, words: &[u64; 8]) -> u8 {
+        // SAFETY: the features are present.
+        unsafe { _mm512_test_epi64_mask(transmute!(*words), transmute!(*words)) }
+    }
+
+    #[inline(always)]
+    fn unpack(self, blocks: &Blocks<'_>, block: usize, rows: &mut [u32; BLOCK]) {
+        match blocks.dealable(block) {
+            // SAFETY: the features are present.
+            Some(block) => unsafe { dealt::unpack_in_order(block, rows) },
+            None => apart!(self, _ = blocks.unpack(block, rows)),
+        }
+    }
+
+    #[inline(always)]
+    fn offsets(self, rows: &[u32; LANES], first: u32) -> [u16; LANES] {
+        // SAFETY: the features are present.
+        transmute!(unsafe {
+            _mm512_sub_epi16(low_halves(transmute!(*rows)), _mm512_set1_epi16(first as i16))
+        })
+    }
+
+    #[inline(always)]
+    fn bounds(self, table: &Table, tfs: [u8; LANES]) -> [u8; LANES] {
+        Avx2.bounds(table, tfs)
+    }
+
+    #[inline(always)]
+    fn keep(self, (rows, tfs): In<'_>, first: u32, slots: &[u8; PEAKS_AT_ONCE]) -> (Out, usize) {
+        let [low, high]: [__m512i; 2] = transmute!(*rows);
         // SAFETY: the features are present.
         unsafe {
-            let rows =
-                _mm512_cvtusepi32_epi16(_mm512_sub_epi32(transmute!(*rows), _mm512_set1_epi32(first as i32)));
+            let most = _mm512_set1_epi32(first.saturating_add(u16::MAX.into()) as i32);
+            let rows = low_halves([_mm512_min_epu32(low, most), _mm512_min_epu32(high, most)]);
+            let rows = _mm512_sub_epi16(rows, _mm512_set1_epi16(first as i16));
             // The high byte of each word picks the first quad's slot, which is 0.
-            let quads = _mm512_zextsi256_si512(_mm256_srli_epi16::<QUAD_SHIFT>(rows));
-            let slots = _mm512_castsi512_si256(_mm512_permutexvar_epi8(quads, transmute!(*slots)));
-            let kept = _mm256_cmplt_epu16_mask(slots, _mm256_set1_epi16(SLOTS as i16));
-            let within = _mm256_and_si256(rows, _mm256_set1_epi16(QUAD_ROWS as i16 - 1));
-            let offsets = _mm256_or_si256(_mm256_slli_epi16::<QUAD_SHIFT>(slots), within);
-            let (tfs, bounds) = (transmute!(tfs), transmute!(bounds));
-            *out.offsets = transmute!(_mm256_mask_compress_epi16(offsets, kept, offsets));
-            *out.tfs = transmute!(_mm_mask_compress_epi8(tfs, kept, tfs));
-            *out.bounds = transmute!(_mm_mask_compress_epi8(bounds, kept, bounds));
-            kept.count_ones() as usize
+            let slots =
+                _mm512_permutexvar_epi8(_mm512_srli_epi16::<{ QUAD_SHIFT as u32 }>(rows), transmute!(*slots));
+            let kept = _mm512_cmplt_epu16_mask(slots, _mm512_set1_epi16(SLOTS as i16));
+            let within = _mm512_and_si512(rows, _mm512_set1_epi16(QUAD_ROWS as i16 - 1));
+            let offsets = _mm512_or_si512(_mm512_slli_epi16::<{ QUAD_SHIFT as u32 }>(slots), within);
+            let tfs = transmute!(tfs);
+            let offsets = transmute!(_mm512_mask_compress_epi16(offsets, kept, offsets));
+            ((offsets, transmute!(_mm256_mask_compress_epi8(tfs, kept, tfs))), kept.count_ones() as usize)
         }
     }
 
@@ -137,9 +178,13 @@ impl Kernels for Avx512 {
 
     #[inline(always)]
     fn below(self, rows: &[u32; LANES], row: u32) -> usize {
+        let [low, high]: [__m512i; 2] = transmute!(*rows);
         // SAFETY: the features are present.
-        unsafe { _mm512_cmplt_epu32_mask(transmute!(*rows), _mm512_set1_epi32(row as i32)) }.count_ones()
-            as usize
+        unsafe {
+            let row = _mm512_set1_epi32(row as i32);
+            let (low, high) = (_mm512_cmplt_epu32_mask(low, row), _mm512_cmplt_epu32_mask(high, row));
+            _mm512_kunpackw(high.into(), low.into()).count_ones() as usize
+        }
     }
 
     #[inline(always)]
@@ -176,6 +221,14 @@ impl Kernels for Avx512 {
     fn look_up(self, table: &Table, places: &[u8; 16]) -> [u8; 16] {
         Avx2.look_up(table, places)
     }
+}
+
+/// The low 16 bits of each number.
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn low_halves([early, late]: [__m512i; 2]) -> __m512i {
+    let places: [u16; LANES] = std::array::from_fn(|lane| 2 * lane as u16);
+    _mm512_permutex2var_epi16(early, transmute!(places), late)
 }
 
 /// Each of four shuffles reads a cell's class and one more of its bits, and finds 0 unless that row has the word.
