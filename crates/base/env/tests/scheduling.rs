@@ -183,6 +183,19 @@ async fn parked_threads_give_up_their_free_memory_only_when_they_are_many() {
         env.schedule_all(&batch, Kind::Lookup, far_off(), (0..jobs as u16).map(job));
         until(|| reports.lock().len() == jobs).await;
         assert_eq!(*reports.lock(), vec![is_expected; jobs]);
+
+        // After the rush, the threads that go on working soon keep theirs.
+        drop(batch);
+        until(|| Arc::strong_count(&reports) == 1).await;
+        let (later, mut released) = (Batch::default(), 0);
+        for _ in 0..300 {
+            let job = |_: Stop<'_>| HAS_RELEASED.replace(false);
+            env.schedule_all(&later, Kind::Lookup, far_off(), [(0, Stake::CLUSTER, job)]);
+            later.ended().await;
+            released += usize::from(later.take()[0].1 == Ok(true));
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(released <= 2 * jobs, "{released}");
     }
 }
 

@@ -34,7 +34,7 @@ const PARKED_POLL: Duration = Duration::from_millis(50);
 /// A thread that has had no job for this long ends, which frees the megabytes that the allocator keeps for it. A new one
 /// must fault those in again, so this is well over the time between two rushes.
 const IDLE_LIMIT: Duration = Duration::from_secs(20);
-/// The allocator keeps megabytes for each thread. A thread gives them up before it sleeps, if this many others sleep already.
+/// The allocator keeps megabytes for each thread. A thread gives them up before it sleeps, if this many others sleep with theirs.
 /// So a rush costs that memory only for the threads that run. It is more than sleep under a load that a node keeps up with.
 const MOST_SLEEPERS_WITH_MEMORY: usize = 32;
 
@@ -66,7 +66,20 @@ struct State {
     queue: Queue<Job, Sleeper>,
     /// The last to fall idle is woken first, as its caches are the warmest.
     idle: Vec<Sleeper>,
+    /// So many of the first of those have given up their memory.
+    emptied: usize,
     holdings: Holdings,
+}
+
+impl State {
+    fn take_idle(&mut self, place: usize) -> Sleeper {
+        self.emptied -= usize::from(place < self.emptied);
+        self.idle.remove(place)
+    }
+
+    fn place_of_idle(&self, thread: Thread) -> Option<usize> {
+        self.idle.iter().position(|sleeper| sleeper.thread.is(thread))
+    }
 }
 
 /// Adds jobs to the queue under one lock.
@@ -89,8 +102,8 @@ impl Entry<'_> {
 
 impl Scheduler {
     pub fn new(cores: usize) -> Arc<Self> {
-        let state =
-            Mutex::new(State { queue: Queue::new(cores), idle: Vec::new(), holdings: Holdings::default() });
+        let (queue, holdings) = (Queue::new(cores), Holdings::default());
+        let state = Mutex::new(State { queue, idle: Vec::new(), emptied: 0, holdings });
         Arc::new(Self { cores: Cores::new(), state })
     }
 
@@ -133,7 +146,9 @@ impl Scheduler {
         {
             let (sleeper, job) = match next {
                 Next::Resume(sleeper) => (Some(sleeper), None),
-                Next::Start(job) => (state.idle.pop(), Some(job)),
+                Next::Start(job) => {
+                    (state.idle.len().checked_sub(1).map(|last| state.take_idle(last)), Some(job))
+                }
             };
             let near = sleeper.as_ref().map_or(this, |sleeper| sleeper.thread).core;
             grants.push((sleeper, (turn, self.cores.place(Lane::Search, near), job)));
@@ -173,7 +188,8 @@ impl Worker {
             if let Ok((turn, place, job)) = self.grants.recv_timeout(IDLE_LIMIT) {
                 let place = Cell::new(Some(place.enter()));
                 let cpu_before = Cell::new(thread_cpu_time());
-                let core = Core { worker: &self, length, turn: Cell::new(turn), cpu_before, place };
+                let (own_turn, soonest_over) = (Cell::new(turn), Cell::new(turn.began));
+                let core = Core { worker: &self, length, turn: own_turn, cpu_before, soonest_over, place };
                 memory::begin_job();
                 job.expect("an idle thread is given a job")(&core);
                 drop(core.place);
@@ -184,9 +200,9 @@ impl Worker {
                 self.hand_over(state);
                 continue;
             }
-            let idle = &mut self.scheduler.state.lock().idle;
-            if let Some(place) = idle.iter().position(|sleeper| sleeper.thread.is(Thread::current())) {
-                idle.remove(place);
+            let mut state = self.scheduler.state.lock();
+            if let Some(place) = state.place_of_idle(Thread::current()) {
+                state.take_idle(place);
                 return;
             }
         }
@@ -194,10 +210,18 @@ impl Worker {
 
     /// Gives out the core of this thread, which is now listed as idle or parked.
     fn hand_over(&self, state: MutexGuard<'_, State>) {
-        let is_among_many = state.idle.len() + state.queue.parked() > MOST_SLEEPERS_WITH_MEMORY;
+        let is_among_many =
+            state.idle.len() - state.emptied + state.queue.parked() > MOST_SLEEPERS_WITH_MEMORY;
         let goes_on = self.scheduler.dispatch(state);
         if let Some(release) = RELEASE_MEMORY.get().filter(|_| is_among_many && !goes_on) {
             release();
+            // It is woken last. Otherwise every job for 20 s after a rush would begin and end by moving pages.
+            let mut state = self.scheduler.state.lock();
+            if let Some(place) = state.place_of_idle(Thread::current()) {
+                let (sleeper, emptied) = (state.take_idle(place), state.emptied);
+                state.idle.insert(emptied, sleeper);
+                state.emptied += 1;
+            }
         }
     }
 
@@ -214,12 +238,21 @@ pub(crate) struct Core<'a> {
     turn: Cell<Turn>,
     /// The thread's CPU time when the turn began.
     cpu_before: Cell<Duration>,
+    /// Reading that time takes a call to the kernel, and a job asks whether to stop every few microseconds.
+    soonest_over: Cell<Instant>,
     place: Cell<Option<Place>>,
 }
 
 impl Core<'_> {
     pub fn is_turn_over(&self, now: Instant) -> bool {
-        self.turn.get().is_over(self.length, now, || thread_cpu_time() - self.cpu_before.get())
+        self.turn.get().is_over(self.length, now, || {
+            if now < self.soonest_over.get() {
+                return Duration::ZERO;
+            }
+            let used = thread_cpu_time() - self.cpu_before.get();
+            self.soonest_over.set(now + self.length.saturating_sub(used));
+            used
+        })
     }
 
     /// Parks the job until its next turn, or until it `is_unwanted`. False, if there is no room for it or its memory.

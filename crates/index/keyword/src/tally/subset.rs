@@ -31,6 +31,7 @@ const FEW_ROWS: usize = 64;
 
 // Costs are in postings passed, of about a nanosecond each.
 const SEEKING_COST: usize = 32;
+const ROOT_COST: u32 = 512;
 const WORD_OF_A_TEXT_COST: u64 = 128;
 /// A cheaper term is not worth a slot.
 const LEAST_REMEMBERED_COST: u32 = 32;
@@ -91,9 +92,9 @@ impl Known {
         if self.terms.len() >= most {
             let mut all = Vec::from_iter(self.terms.drain());
             all.sort_unstable_by_key(|(key, count)| {
-                (u64::from(count.cost) * u64::from(count.uses), key.0.bits(), key.1)
+                (u64::from(count.cost) * (1 + 4 * u64::from(count.uses)), key.0.bits(), key.1)
             });
-            let aged = |(key, count): (_, Count)| (key, Count { uses: count.uses.div_ceil(2), ..count });
+            let aged = |(key, count): (_, Count)| (key, Count { uses: count.uses / 2, ..count });
             self.terms.extend(all.drain(most / 4 + 1..).map(aged));
         }
         self.terms.insert(key, count);
@@ -187,6 +188,8 @@ impl Subset {
         let terms = Vec::from_iter(
             terms.map(|(place, term)| (place, term, (WordKey::of(term.text.as_bytes()), term.root))),
         );
+        let share = |&frequency: &u64| frequency as f32 / statistics.documents as f32;
+        let shares = Vec::from_iter(statistics.frequencies.iter().map(share));
         // Only a damaged segment, whose result is thrown away, can have more than all.
         let take = |all: &mut u64, own: u64| *all = all.saturating_sub(own);
         let (mut unknown, mut learnt) = (Vec::new(), Vec::new());
@@ -207,7 +210,7 @@ impl Subset {
         words.iter().for_each(|&(dictionary, hash)| dictionary.prefetch_entry(hash));
         for (subset, segment, place, term, key) in unknown {
             stop()?;
-            let count = subset.count(term, segment, stop)?;
+            let count = subset.count(term, shares[place], segment, stop)?;
             take(&mut statistics.frequencies[place], count.documents.into());
             if count.cost >= LEAST_REMEMBERED_COST && (!term.root || Stems::could_have(term.text.as_bytes()))
             {
@@ -223,12 +226,22 @@ impl Subset {
         Ok(())
     }
 
-    fn count(&self, term: &Term, segment: &KeywordSegment, stop: Stop<'_>) -> Result<Count, Stopped> {
+    /// `share` is of all the partition's rows, those that have the term.
+    fn count(
+        &self,
+        term: &Term,
+        share: f32,
+        segment: &KeywordSegment,
+        stop: Stop<'_>,
+    ) -> Result<Count, Stopped> {
         // A common word has a bitmap, and a root is counted in one.
         let most_cost = (segment.rows() / 16).max(LEAST_REMEMBERED_COST);
         if term.root {
             let documents = count_root(segment, term.text.as_bytes(), &self.rows, stop)? as u32;
-            return Ok(Count::new(documents, most_cost));
+            return Ok(Count::new(
+                documents,
+                ROOT_COST + most_cost.min((share * segment.rows() as f32) as u32),
+            ));
         }
         let Some(list) = segment.lists(term).next() else { return Ok(Count::new(0, 0)) };
         let cost = list.count().min(most_cost as usize);

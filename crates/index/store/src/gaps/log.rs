@@ -10,6 +10,8 @@ use crate::table::{Ordinal, packed::PackedCommit};
 
 /// Open gaps are copied out this many at a time at most, to keep the lock short.
 const MAX_BATCH: usize = 1024;
+/// Of a second's closed gaps, this many are put in order first, and then this many times as many.
+const FIRST_SORTED: usize = 16;
 /// A mark takes as many bytes as three gaps.
 const MARK_SPACING: usize = 32;
 /// The seconds of this many runs of closed gaps are remembered: several seconds' worth at the highest rate.
@@ -275,9 +277,11 @@ impl GapLog {
             batch.extend(gaps.filter(|gap| (from..=until).contains(&gap.0)));
             drop(state);
             // Most readers want only the first, and a second may have a bulk load's gaps.
-            if batch.len() > MAX_BATCH {
-                batch.select_nth_unstable(MAX_BATCH);
-                let rest = batch.split_off(MAX_BATCH);
+            let mut wanted = FIRST_SORTED;
+            while batch.len() > 2 * wanted {
+                batch.select_nth_unstable(wanted);
+                let rest = batch.split_off(wanted);
+                wanted *= FIRST_SORTED;
                 batch.sort_unstable();
                 drain(&mut batch, &mut until);
                 batch.extend(rest.into_iter().filter(|gap| gap.0 <= until));

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use parking_lot::Mutex;
@@ -23,11 +23,16 @@ const REMEMBERED_VIEWS: usize = 16;
 
 type Question = (View, GapsWanted);
 type Oldest = Arc<PerIndex<BTreeSet<(Timestamp, Ordinal)>>>;
-type Slot = Arc<SharedWork<Option<Oldest>>>;
+
+#[derive(Default)]
+struct Slot {
+    answer: OnceLock<Oldest>,
+    working: SharedWork<()>,
+}
 
 /// The oldest gaps do not depend on the query, and searches that arrive together share their view.
 #[derive(Default)]
-pub struct RecentViews(Mutex<VecDeque<(Question, Slot)>>);
+pub struct RecentViews(Mutex<VecDeque<(Question, Arc<Slot>)>>);
 
 impl RecentViews {
     /// One search works out the answer while the others wait. If that one is stopped, the next takes over.
@@ -45,11 +50,14 @@ impl RecentViews {
             recent[0].1.clone()
         });
         drop(recent);
-        let mut answer = slot.take_turn(stop)?;
-        match &*answer {
+        if let Some(known) = slot.answer.get() {
+            return Ok(known.clone());
+        }
+        let _turn = slot.working.take_turn(stop)?;
+        match slot.answer.get() {
             Some(known) => Ok(known.clone()),
             // If the view expires meanwhile this may be wrong, but then nobody gets an answer at it again.
-            None => Ok(answer.insert(work_out()?).clone()),
+            None => work_out().inspect(|answer| _ = slot.answer.set(answer.clone())),
         }
     }
 }
