@@ -14,7 +14,7 @@ use tidemark_core::{
 
 use crate::{
     doubt_log::DoubtLog,
-    gaps::{Event, Gaps, OpenGaps},
+    gaps::{Event, Gaps},
     table::{Born, Contender, Document, Joining, NotedRemoval, Ordinal, Table},
     tombstones::SavedTombstones,
 };
@@ -126,7 +126,7 @@ impl Documents {
         self.with_entries(deletes, key, |&Delete { revision, .. }, ordinal| {
             let mut document = self.table.lock(ordinal);
             if revision > document.deleted(index, commit) {
-                let before = OpenGaps::of(&document);
+                let before = self.gaps.before(&document);
                 document.insert_tombstone(index, commit, revision);
                 self.gaps.after_delete(ordinal, &document, &before, (index, commit), revision);
             }
@@ -152,7 +152,7 @@ impl Documents {
 
     fn add_fact(&self, ordinal: Ordinal, event: Event, add: impl FnOnce(&mut Document)) {
         let mut document = self.table.lock(ordinal);
-        let before = OpenGaps::of(&document);
+        let before = self.gaps.before(&document);
         add(&mut document);
         self.gaps.after_fact(ordinal, &document, &before, event);
     }
@@ -172,7 +172,7 @@ impl Documents {
         joining: &Joining,
     ) -> Option<Born> {
         let mut document = self.table.lock(ordinal);
-        let before = OpenGaps::of(&document);
+        let before = self.gaps.before(&document);
         let born = document.put(index, stamp, put, joining)?;
         self.gaps.after_put(ordinal, &document, &before, index, &born);
         Some(born)

@@ -7,7 +7,7 @@
 //! that gap.** Most closings are final. The two that a later doubt or release can undo are marked in [`closed_by`].
 
 use smallvec::SmallVec;
-use tidemark_core::{Commit, Index, Revision, Timestamp};
+use tidemark_core::{Commit, Index, PerIndex, Revision, Timestamp};
 
 use super::{log::Event, others};
 use crate::table::{Document, Lack, Version};
@@ -117,16 +117,23 @@ fn escapes(document: &Document, lead: &Lead, version: &Version) -> Escapes {
 }
 
 /// A document's gaps that are real given all that has been noted. Forgetting old versions never changes them.
-#[derive(Default, PartialEq)]
-pub struct OpenGaps(pub(super) SmallVec<[(Lead, Escapes); 4]>);
+#[derive(Default)]
+pub struct OpenGaps {
+    pub(super) leads: SmallVec<[(Lead, Escapes); 4]>,
+    /// The indexes whose missing [edits](super::edits) count.
+    pub(super) with_edits: PerIndex<bool>,
+}
 
 impl OpenGaps {
-    pub fn of(document: &Document) -> Self {
-        let (mut open, sealed) = (Self::default(), Cut::of_delete(document.all_sealed()));
+    pub(super) fn of(document: &Document, with_edits: PerIndex<bool>) -> Self {
+        let mut open = Self { leads: SmallVec::new(), with_edits };
+        let sealed = Cut::of_delete(document.all_sealed());
         for lacking in Index::ALL {
             match document.latest(lacking) {
                 Some(own) if own.revision() > sealed.revision => {
-                    open.add(document, lacking, Cut::of_own(own))
+                    if with_edits[lacking] {
+                        open.add(document, lacking, Cut::of_own(own));
+                    }
                 }
                 _ => open.add(document, lacking, sealed),
             }
@@ -145,7 +152,7 @@ impl OpenGaps {
             };
             let lead = Lead { lacking, holder, since: version.since(cut.revision), cut };
             if closed_by(document, &lead, version).is_none() {
-                self.0.push((lead, escapes(document, &lead, version)));
+                self.leads.push((lead, escapes(document, &lead, version)));
             }
         }
     }
@@ -204,6 +211,7 @@ fn closed_by(document: &Document, lead: &Lead, version: &Version) -> Option<Even
 /// Finds the closed gaps that a change to a document adds. Its open ones are found by [`OpenGaps`].
 pub struct ClosedGaps<'a, F> {
     pub document: &'a Document,
+    pub with_edits: PerIndex<bool>,
     pub add: F,
 }
 
@@ -256,26 +264,39 @@ impl<F: FnMut(&Lead, Event)> ClosedGaps<'_, F> {
             let cuts = Cut::of_absence(document, lacking).filter(applies);
             cuts.filter(is_new).for_each(|cut| self.of_version(lacking, index, version, cut));
         }
+        if self.with_edits[index] && before.is_none_or(|it| it.revision() != version.revision()) {
+            self.of_cut(index, Cut::of_own(version));
+        }
+        let with_edits = self.with_edits;
+        let behind = || others(index).filter(|&lacking| with_edits[lacking]);
+        if behind().next().is_none() {
+            return;
+        }
         // The lacking index's revisions between two arrivals share a time, and the gap of the highest closes last.
         version.dates_not_in(before, |below, revision| {
-            for lacking in others(index) {
+            for lacking in behind() {
                 let own = document.last_version_below(lacking, revision);
                 if let Some(own) = own.filter(|own| own.revision() >= below.unwrap_or(deleted)) {
                     self.of_version(lacking, index, version, Cut::of_own(own));
                 }
             }
         });
-        if before.is_none_or(|it| it.revision() != version.revision()) {
-            self.of_cut(index, Cut::of_own(version));
-        }
+    }
+
+    /// For every revision that an index may show.
+    pub fn of_edits(&mut self, lacking: Index) {
+        let own = self.document.versions_above(lacking, Revision(0));
+        own.for_each(|version| self.of_cut(lacking, Cut::of_own(version)));
     }
 
     /// For a document that is read back, or has a new doubt, release or removal.
     pub fn of_all(&mut self) {
         let document = self.document;
         for lacking in Index::ALL {
-            let own = document.versions_above(lacking, Revision(0)).map(Cut::of_own);
-            Cut::of_absence(document, lacking).chain(own).for_each(|cut| self.of_cut(lacking, cut));
+            Cut::of_absence(document, lacking).for_each(|cut| self.of_cut(lacking, cut));
+            if self.with_edits[lacking] {
+                self.of_edits(lacking);
+            }
         }
     }
 }

@@ -208,6 +208,11 @@ impl GapLog {
         self.0.write().add_closed(since, ordinal, by);
     }
 
+    pub fn clear(&self) {
+        let state = &mut *self.0.write();
+        *state = State { horizon: state.horizon.clone(), ..State::default() };
+    }
+
     pub fn prune(&self, horizon: &Horizon) {
         let State { closed, recent, horizon: known, next_pruned, new_seconds, .. } = &mut *self.0.write();
         if known.floor.reaches(&horizon.floor) {

@@ -12,6 +12,7 @@
 //! by an event that the view lacks, or it was open. An open one stays so until some later event closes it, which the view
 //! lacks too. [`leads`] has the rules for one document.
 
+mod edits;
 mod escapes;
 mod horizon;
 mod leads;
@@ -19,6 +20,7 @@ mod log;
 #[cfg(test)]
 mod tests;
 
+use edits::Edits;
 use escapes::EscapeLog;
 use horizon::Horizon;
 pub use leads::OpenGaps;
@@ -26,7 +28,7 @@ use leads::{ClosedGaps, Cut, Lead};
 pub use log::Event;
 use log::GapLog;
 use parking_lot::RwLock;
-use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp, View, Waiver};
+use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, Revision, Timestamp, View, Waiver};
 use tidemark_segment::Stopped;
 
 use crate::{
@@ -54,6 +56,8 @@ pub struct Gaps {
     absent: PerPair<GapLog>,
     /// For one that shows a lower revision.
     behind: PerPair<GapLog>,
+    /// By the index that is behind.
+    edits: PerIndex<Edits>,
     /// Some of the absent again.
     escapes: PerPair<EscapeLog>,
     /// No log has been pruned by a later one.
@@ -96,6 +100,15 @@ impl<F: FnMut(Timestamp, Ordinal) -> Option<Timestamp>> Visit<'_, F> {
 }
 
 impl Gaps {
+    /// What the calls below need to know of a document before it is changed. It must stay locked until they return.
+    pub fn before(&self, document: &Document) -> OpenGaps {
+        OpenGaps::of(document, self.with_edits())
+    }
+
+    fn with_edits(&self) -> PerIndex<bool> {
+        PerIndex::from_fn(|index| self.edits[index].are_kept())
+    }
+
     /// Follows a put that has just won.
     pub fn after_put(
         &self,
@@ -106,7 +119,7 @@ impl Gaps {
         Born { version, replaced, .. }: &Born,
     ) {
         self.update_open(ordinal, document, before, Event::put(index, version.born()));
-        self.closed(ordinal, document).of_put(index, version, replaced.as_ref());
+        self.closed(ordinal, document, before).of_put(index, version, replaced.as_ref());
     }
 
     /// Follows a delete that has just made a tombstone.
@@ -121,7 +134,7 @@ impl Gaps {
         self.update_open(ordinal, document, before, Event::delete(index, commit));
         // The same delete in a second index can make nothing missing that the first could not.
         if document.tombstones().iter().filter(|other| other.revision.get() == revision).count() == 1 {
-            let mut closed = self.closed(ordinal, document);
+            let mut closed = self.closed(ordinal, document, before);
             Index::ALL.into_iter().for_each(|lacking| closed.of_cut(lacking, Cut::of_delete(revision)));
         }
     }
@@ -129,7 +142,7 @@ impl Gaps {
     /// Follows a doubt, a release or a removal.
     pub fn after_fact(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
         self.update_open(ordinal, document, before, event);
-        self.closed(ordinal, document).of_all();
+        self.closed(ordinal, document, before).of_all();
     }
 
     /// Adds the gaps of a document that has been read back from disk, for the views from `oldest` on.
@@ -140,14 +153,24 @@ impl Gaps {
         if !document.has_facts() && Index::ALL.into_iter().all(|index| held(index) == newest) {
             return;
         }
-        self.open(ordinal, &OpenGaps::of(document), &OpenGaps::default());
+        let open = self.before(document);
+        self.open(ordinal, &open, &OpenGaps::default());
         let oldest = View { at: *oldest, seals: *oldest };
         let add = |lead: &Lead, event: Event| {
             if !event.is_in(&oldest) {
                 self.add_closed(ordinal, document, lead, event);
             }
         };
-        ClosedGaps { document, add }.of_all();
+        ClosedGaps { document, with_edits: open.with_edits, add }.of_all();
+    }
+
+    /// Adds the gaps of the [`edits`] that one index lacks or has lacked.
+    fn restore_edits(&self, ordinal: Ordinal, document: &Document, lacking: Index) {
+        let open = OpenGaps::of(document, PerIndex::from_fn(|index| index == lacking));
+        for (lead, _) in open.leads.iter().filter(|(lead, _)| lead.lack() == Lack::NewestRevision) {
+            self.log_of(lead).open(lead.since, ordinal);
+        }
+        self.closed(ordinal, document, &open).of_edits(lacking);
     }
 
     fn log_of(&self, lead: &Lead) -> &GapLog {
@@ -159,9 +182,11 @@ impl Gaps {
         &'a self,
         ordinal: Ordinal,
         document: &'a Document,
-    ) -> ClosedGaps<'a, impl FnMut(&Lead, Event)> {
+        before: &OpenGaps,
+    ) -> ClosedGaps<'a, impl FnMut(&Lead, Event) + use<'a>> {
         ClosedGaps {
             document,
+            with_edits: before.with_edits,
             add: move |lead: &Lead, event| self.add_closed(ordinal, document, lead, event),
         }
     }
@@ -174,7 +199,7 @@ impl Gaps {
     }
 
     fn open(&self, ordinal: Ordinal, after: &OpenGaps, before: &OpenGaps) {
-        for (lead, escapes) in after.0.iter().filter(|gap| !before.0.contains(gap)) {
+        for (lead, escapes) in after.leads.iter().filter(|gap| !before.leads.contains(gap)) {
             self.log_of(lead).open(lead.since, ordinal);
             let log = &self.escapes[lead.lacking][lead.holder];
             escapes.iter().for_each(|&escape| log.open(escape, lead.since, ordinal));
@@ -182,10 +207,10 @@ impl Gaps {
     }
 
     fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
-        let after = OpenGaps::of(document);
+        let after = OpenGaps::of(document, before.with_edits);
         self.open(ordinal, &after, before);
-        for (lead, escapes) in before.0.iter().filter(|gap| !after.0.contains(gap)) {
-            let staying = || after.0.iter().filter(|(other, _)| other.coincides_with(lead));
+        for (lead, escapes) in before.leads.iter().filter(|gap| !after.leads.contains(gap)) {
+            let staying = || after.leads.iter().filter(|(other, _)| other.coincides_with(lead));
             match staying().next() {
                 Some(_) => self.log_of(lead).add_closed(lead.since, ordinal, event),
                 None => self.log_of(lead).close(lead.since, ordinal, event),
@@ -205,7 +230,12 @@ impl Gaps {
         self.horizon.write().follow(index, retention, time);
     }
 
-    /// The same for a store that is being opened.
+    /// Drops the gaps of the [`edits`] that an index lacks, if its newest commit shows that they are not needed.
+    pub fn follow_watermark(&self, index: Index, newest: &CommitStamp) {
+        self.edits[index].follow(newest, || self.behind[index].values().for_each(GapLog::clear));
+    }
+
+    /// Notes the floors and holds of a store that is being opened.
     pub fn reopen(&self, saved: PerIndex<(&Retention, &Timeline)>) {
         *self.horizon.write() = Horizon::reopened(saved);
         self.prune();
@@ -231,9 +261,12 @@ impl Gaps {
         from: Timestamp,
         visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
     ) -> Result<(), Stopped> {
-        let &Wanted { view, times, lacking, lack, stop, .. } = wanted;
+        let &Wanted { table, view, times, lacking, lack, stop } = wanted;
         let mut visit = Visit { stop, visit, until: Timestamp(i64::MAX), steps: 0, is_stopped: false };
-        let behind = (lack == Lack::NewestRevision).then_some(&self.behind);
+        let restore = |ordinal| self.restore_edits(ordinal, &table.lock(ordinal), lacking);
+        let edits = (lack == Lack::NewestRevision).then(|| self.edits[lacking].find(table, stop, restore));
+        let edits = edits.transpose()?;
+        let behind = edits.as_ref().map(|_| &self.behind);
         for logs in std::iter::once(&self.absent).chain(behind) {
             for holder in others(lacking) {
                 let until = visit.until.min(times[holder]);

@@ -13,11 +13,16 @@ const COMMITS: u64 = 5;
 const REVISIONS: u64 = 5;
 
 /// Seals run ahead of applies, and commits often share a time.
-fn random_history(random: &mut StdRng, with_facts: bool) -> (Documents, Ordinal) {
+fn random_history(
+    random: &mut StdRng,
+    with_facts: bool,
+    mut between: impl FnMut(&Documents),
+) -> (Documents, Ordinal) {
     let (documents, key) = (Documents::default(), DocKey::default());
     let ordinal = documents.table.find_or_add(Document::new(key));
     let (mut sealed, mut applied) = (Commits::default(), PerIndex::<CommitStamp>::default());
     while applied.values().any(|stamp| stamp.commit.0 < COMMITS) {
+        between(&documents);
         let index = Index::ALL[random.random_range(0..3)];
         let revision = |commit: Commit, random: &mut StdRng| {
             Revision((commit.0 + random.random_range(0..4)).saturating_sub(2).clamp(1, REVISIONS))
@@ -55,6 +60,56 @@ fn random_history(random: &mut StdRng, with_facts: bool) -> (Documents, Ordinal)
         }
     }
     (documents, ordinal)
+}
+
+/// As a commit with a watermark does, long after the last read.
+fn drop_edits(gaps: &Gaps, index: Index) {
+    for time in [0, 1 << 40].map(Timestamp) {
+        let newest = CommitStamp { time, source_time: Some(time), ..CommitStamp::default() };
+        gaps.follow_watermark(index, &newest);
+    }
+    assert!(!gaps.edits[index].are_kept());
+}
+
+/// Returns how many leads the newest view gets.
+fn ask_for_edits(documents: &Documents, lacking: Index, stop: &dyn Fn() -> bool) -> Result<usize, Stopped> {
+    let (all, times) = (Commits::from_fn(|_| Commit::NEVER), PerIndex::from_fn(|_| Timestamp(i64::MAX)));
+    let (table, view, mut leads) = (&documents.table, View { at: all, seals: all }, 0);
+    let wanted = Wanted { table, view, times, lacking, lack: Lack::NewestRevision, stop };
+    let count = |_, _| {
+        leads += 1;
+        None
+    };
+    documents.gaps.visit(&wanted, Timestamp(0), count).map(|()| leads)
+}
+
+#[test]
+fn edits_leave_no_gaps_under_a_watermark_until_reads_ask_and_each_goes_on_where_the_last_stopped() {
+    let documents = Documents::default();
+    let put = |index, revision| {
+        let stamp = CommitStamp { commit: Commit(revision), ..CommitStamp::default() };
+        for number in 0..2000 {
+            let ordinal = documents.table.find_or_add(Document::new(DocKey::of(&number.to_string())));
+            let put = Contender::sent_before(stamp.commit, revision);
+            documents.put(index, &stamp, ordinal, put, &Joining::default());
+        }
+    };
+    Index::ALL.into_iter().for_each(|index| put(index, 1));
+    documents.gaps.follow_watermark(Index::Keyword, &CommitStamp::default());
+    assert!(documents.gaps.edits.keyword.are_kept(), "it has no watermark");
+    drop_edits(&documents.gaps, Index::Keyword);
+    put(Index::Dense, 2);
+    let (log, end) = (&documents.gaps.behind.keyword.dense, Timestamp(i64::MAX));
+    let view = View { at: Commits::default(), seals: Commits::default() };
+    log.visit(&view, Timestamp(0), end, |_, _| panic!("a gap was kept"));
+
+    let hurried = || ask_for_edits(&documents, Index::Keyword, &|| true);
+    assert_eq!([(); 4].map(|()| hurried().ok()), [None, None, None, Some(2000)]);
+    let marked = CommitStamp { time: Timestamp(1 << 41), source_time: Some(end), ..CommitStamp::default() };
+    documents.gaps.follow_watermark(Index::Keyword, &marked);
+    assert!(documents.gaps.edits.keyword.are_kept(), "a read has just asked");
+    put(Index::Keyword, 2);
+    assert_eq!(hurried().ok(), Some(0));
 }
 
 fn all_views() -> impl Iterator<Item = View> {
@@ -102,7 +157,17 @@ fn has_lead(
 fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
     for seed in seeds {
         let random = &mut StdRng::seed_from_u64(seed);
-        let (documents, ordinal) = random_history(random, with_facts);
+        // In every second history, the edits' gaps come and go.
+        let switches = &mut StdRng::seed_from_u64(!seed);
+        let (documents, ordinal) = random_history(random, with_facts, |documents| {
+            let index = Index::ALL[switches.random_range(0..3)];
+            match switches.random_range(0..6) {
+                0 if seed % 2 == 1 => drop_edits(&documents.gaps, index),
+                1 if seed % 2 == 1 => _ = ask_for_edits(documents, index, &|| false),
+                _ => {}
+            }
+        });
+        Index::ALL.into_iter().for_each(|index| _ = ask_for_edits(&documents, index, &|| false));
         let (table, restored, stop) = (&documents.table, Gaps::default(), &|| false);
         restored.restore(ordinal, &table.lock(ordinal), &Default::default());
         let (mut document, all_gaps) = (table.lock(ordinal), [&documents.gaps, &restored]);
@@ -146,10 +211,13 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
         }
 
         // Otherwise a gap that is open could never be closed.
-        let (open, mut retention) = (OpenGaps::of(&document), Retention::default());
+        let (open, mut retention) = (documents.gaps.before(&document), Retention::default());
         retention.floor = Commit(COMMITS);
         Index::ALL.into_iter().for_each(|index| _ = document.prune(index, &retention));
-        let left = OpenGaps::of(&document);
-        assert!(open.0.iter().all(|gap| left.0.contains(gap)), "seed {seed}: forgetting changed a gap");
+        let left = documents.gaps.before(&document);
+        assert!(
+            open.leads.iter().all(|gap| left.leads.contains(gap)),
+            "seed {seed}: forgetting changed a gap"
+        );
     }
 }
