@@ -176,7 +176,7 @@ pub(super) fn count(bits: &[Block]) -> usize {
 
 /// The rows of a set that has `count`.
 #[inline(always)]
-pub(super) fn list(bits: &[Block], count: usize) -> Vec<u32> {
+pub(crate) fn list(bits: &[Block], count: usize) -> Vec<u32> {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512vbmi2") && is_x86_feature_detected!("avx512bw") {
         // SAFETY: the features are present.

@@ -3,11 +3,11 @@
 use zerocopy::little_endian::U64;
 
 /// The tfs of the 64 rows that one word of bits stands for.
-pub(super) type Line = [u8; 64];
+pub(crate) type Line = [u8; 64];
 
 /// Which instructions to use. All give the same bytes.
 #[derive(Clone, Copy)]
-pub(super) struct Columns(Level);
+pub(crate) struct Columns(Level);
 
 /// Made only after its features have been found.
 #[derive(Clone, Copy)]

@@ -1,6 +1,7 @@
 //! The keyword index against brute force.
 
 mod bound;
+mod crowds;
 mod language;
 mod naive;
 mod ranking;

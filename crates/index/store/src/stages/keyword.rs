@@ -1,14 +1,19 @@
 //! The keyword stage.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use fixedbitset::FixedBitSet;
+use tidemark_core::DocKey;
 use tidemark_keyword::{Matches, Ranking, Source};
 use tidemark_requests::KeywordStage;
 use tidemark_segment::{Collector, Scored, Stopped};
 
-use super::{best::Best, conditions::SegmentFilters};
+use super::{
+    best::{Best, Ranked},
+    conditions::SegmentFilters,
+};
 use crate::{
+    Store,
     formats::KeywordFormat,
     table::Ordinal,
     view::{Pass, Reader, Remaining, Verdict, check},
@@ -16,6 +21,22 @@ use crate::{
 
 /// Rows are tested this many at a time, with their cache misses overlapped.
 const BATCH: usize = 32;
+/// So many rows that come together are thinned before any is judged.
+const LEAST_THINNED: usize = 16;
+/// Ties are settled by their rows' own keys if they are at least one row in this many. Where memory is short, those keys are
+/// on the disk, and a page of them must then serve several ties.
+const TIED_ONE_IN: usize = 64;
+
+thread_local! {
+    static JUDGED: Cell<u64> = const { Cell::new(0) };
+}
+
+impl Store {
+    /// How many keyword rows this thread's searches have looked up in the table. No answer depends on that.
+    pub fn keyword_rows_judged() -> u64 {
+        JUDGED.get()
+    }
+}
 
 /// The segments that may have rows at the view, each with the filter, or with `rows` in its place.
 fn sources<'a>(
@@ -79,13 +100,23 @@ pub(super) struct KeywordCollector<'c, 'a> {
     pub stop: &'a dyn Fn() -> bool,
 }
 
-impl Collector for KeywordCollector<'_, '_> {
-    #[inline]
-    fn threshold(&self) -> f32 {
-        self.best.threshold()
+impl KeywordCollector<'_, '_> {
+    /// Drops rows that tie with `last` and have later keys, if they are many and close together. Of 100,000 copies, about
+    /// 800 are then left to be judged.
+    fn drop_later_ties(&self, segment: usize, rows: &mut Vec<Scored>, last: &Ranked) {
+        let ties = rows.iter().filter(|own| own.score == last.score).count();
+        if ties < LEAST_THINNED / 2
+            || rows[0].row.abs_diff(rows[rows.len() - 1].row) as usize > TIED_ONE_IN * ties
+        {
+            return;
+        }
+        let (catalog, number) =
+            (&self.pass.segments[segment].catalog, |key: DocKey| u128::from_be_bytes(key.0));
+        let last_key = number(last.document.key);
+        rows.retain(|own| own.score != last.score || number(catalog.key(own.row)) <= last_key);
     }
 
-    fn offer(&mut self, segment: usize, rows: &[Scored]) {
+    fn judge_all(&mut self, segment: usize, rows: &[Scored]) {
         for batch in rows.chunks(BATCH) {
             let threshold = self.best.threshold();
             let contenders = || batch.iter().filter(|scored| scored.score >= threshold);
@@ -103,6 +134,7 @@ impl Collector for KeywordCollector<'_, '_> {
                 }
             }
 
+            JUDGED.set(JUDGED.get() + count as u64);
             for &(ordinal, Scored { row, score }) in &visible[..count] {
                 if score < self.best.threshold() {
                     continue;
@@ -114,6 +146,22 @@ impl Collector for KeywordCollector<'_, '_> {
                 }
             }
         }
+    }
+}
+
+impl Collector for KeywordCollector<'_, '_> {
+    #[inline]
+    fn threshold(&self) -> f32 {
+        self.best.threshold()
+    }
+
+    fn offer(&mut self, segment: usize, rows: &[Scored]) {
+        if rows.len() < LEAST_THINNED {
+            return self.judge_all(segment, rows);
+        }
+        let mut rows = rows.to_vec();
+        self.thin(segment, &mut rows);
+        self.judge_all(segment, &rows);
     }
 
     fn check(&mut self) -> Result<(), Stopped> {
@@ -132,5 +180,11 @@ impl Ranking for KeywordCollector<'_, '_> {
 
     fn rows_to_skip(&self, source: usize) -> Option<Arc<FixedBitSet>> {
         self.pass.rows_to_skip(source)
+    }
+
+    fn thin(&self, source: usize, rows: &mut Vec<Scored>) {
+        if let Some(last) = self.best.last_wanted() {
+            self.drop_later_ties(source, rows, &last);
+        }
     }
 }

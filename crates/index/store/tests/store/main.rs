@@ -13,6 +13,7 @@ mod exhaustive;
 mod few_matches;
 mod filtered;
 mod history;
+mod keyword_crowds;
 mod layouts;
 mod left_out;
 mod long_texts;

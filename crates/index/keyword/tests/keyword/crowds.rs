@@ -1,0 +1,46 @@
+//! Near copies, which are all finalists.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_keyword::Instructions;
+use tidemark_text::{Query, Syntax};
+
+use crate::support::*;
+
+/// A search with no limit never has a threshold, so it scores no crowd.
+#[test]
+fn near_copies_get_the_scores_that_they_get_one_by_one() {
+    let random = &mut StdRng::seed_from_u64(1);
+    // A word of the second has a tf past a byte, and so has a root in the third.
+    let originals = [
+        random_text(random, 300, 40),
+        "w1 ".repeat(254) + &random_text(random, 300, 10),
+        "w20 w21 ".repeat(127) + &random_text(random, 300, 10),
+    ];
+    let texts = Vec::from_iter((0..20_000).map(|number| match number % 10 {
+        0..3 => format!("{}{}", originals[0], random_text(random, 3000, 2)),
+        3 => format!("{}{}", originals[1 + number / 10 % 2], random_text(random, 3000, 2)),
+        _ => random_text(random, 3000, 10 + number % 60),
+    }));
+    let visible = random_flags(random, texts.len(), 0.9);
+    let layouts = [one_segment(&texts), random_layout(random, &texts, &visible)];
+    let searchers = layouts.each_ref().map(|parts| Searcher::new(parts, &visible));
+    for number in 0..60 {
+        let words = Vec::from_iter(originals[number % 3].split_whitespace());
+        let mut text = words[words.len() - random.random_range(2..14)..].join(" ");
+        text += [" w2!", " w700 w1500", " w29!", ""][number % 4];
+        if number % 5 == 0 {
+            text += &format!(" \"{} {}\"", words[0], words[1]);
+        }
+        let query = Query::parse(&text, Syntax::Legal).unwrap();
+        let statistics = searchers[0].statistics(&query);
+        let passes = (number % 2 == 0).then(|| random_flags(random, texts.len(), 0.4));
+        let all =
+            searchers[0].best_with(Instructions::best(), &query, &statistics, passes.as_deref(), usize::MAX);
+        for (searcher, limit) in searchers.iter().flat_map(|it| [(it, 10), (it, 300)]) {
+            for instructions in Instructions::available() {
+                let hits = searcher.best_with(instructions, &query, &statistics, passes.as_deref(), limit);
+                assert_eq!(hits, all[..limit.min(all.len())], "{text}, {instructions:?}");
+            }
+        }
+    }
+}

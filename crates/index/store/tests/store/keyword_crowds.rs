@@ -1,0 +1,52 @@
+//! The keyword stage judges few rows of a crowd, and lists the same documents.
+
+use tidemark_core::DocKey;
+use tidemark_env::MemoryDisk;
+use tidemark_requests::StageList;
+use tidemark_store::Store;
+
+use crate::{
+    history::{Filing, History, Op, key, open},
+    queries::{Search, keys},
+};
+
+const CROWD: std::ops::Range<u32> = 10_000..30_000;
+const TEXTS: [&str; 4] = ["writ", "writ error", "\"writ of error\"", "writ! /3 error"];
+
+fn put(document: u32, text: &str) -> Op {
+    Op::Put(document, 1, Filing { text: text.into(), ..Filing::from_seed(0) })
+}
+
+/// The later of these 300 documents score less.
+fn with_others() -> (Store, History) {
+    let mut history = History::new();
+    let text = |document: u32| format!("writ of error{}", " so".repeat(1 + document as usize));
+    history.commit_to_all((0..300).map(|document| put(document, &text(document))));
+    (open(&MemoryDisk::new(0)), history)
+}
+
+fn first_keys_of_crowd() -> Vec<DocKey> {
+    itertools::sorted(CROWD.map(key)).take(100).collect()
+}
+
+/// Also returns how many rows it judged.
+fn search(store: &Store, history: &History, text: &str, depth: u32) -> (StageList, u64) {
+    let search = Search { text: text.into(), candidates: 100, depth, ..Search::default() };
+    let mut request = search.request(history.view(), search.statistics(store, history.view()).unwrap());
+    request.dense = None;
+    let before = Store::keyword_rows_judged();
+    let list = store.gather(&request, &|| false, &mut |_| ()).unwrap().keyword;
+    (list, Store::keyword_rows_judged() - before)
+}
+
+#[test]
+fn ties_are_settled_by_key_before_their_rows_are_judged() {
+    let (store, mut history) = with_others();
+    history.commit_to_all(CROWD.map(|document| put(document, "writ of error")));
+    history.feed(&store);
+    for (text, depth) in itertools::iproduct!(TEXTS, [20, 100]) {
+        let (list, judged) = search(&store, &history, text, depth);
+        assert_eq!(keys(&list), first_keys_of_crowd(), "{text}");
+        assert!(judged < 2000, "{text}: {judged}");
+    }
+}
