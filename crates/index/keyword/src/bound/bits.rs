@@ -2,7 +2,10 @@
 //!
 //! They take no branch that depends on a single row, and those marked for inlining belong inside [`wide`].
 
+use std::hint::black_box;
+
 use fixedbitset::Block;
+use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
 
 use super::scope::Scope;
 use crate::{
@@ -46,18 +49,29 @@ pub(super) fn scatter(blocks: &Blocks<'_>, scope: Scope<'_>, bits: &mut [Block])
     let mut ahead = blocks_within(blocks, scope).skip(BLOCKS_AHEAD);
     for block in blocks_within(blocks, scope) {
         ahead.next().inspect(|&block| blocks.prefetch_block(block));
-        if !blocks.deal(block, &mut rows) {
-            let count = blocks.unpack(block, &mut rows);
-            if count < BLOCK {
-                rows[..count].iter().for_each(|&row| insert(bits, row));
-                continue;
-            }
-        }
-        // Neighbours often share a word, and each would wait for the one before.
-        for at in 0..BLOCK / 8 {
-            for part in 0..8 {
-                insert(bits, rows[part * BLOCK / 8 + at]);
-            }
+        let count = if blocks.deal(block, &mut rows) { BLOCK } else { blocks.unpack(block, &mut rows) };
+        insert_all(bits, &rows, count);
+    }
+}
+
+/// Sets the bits of a block's first rows. Their places and masks are worked out in vectors, which leaves three steps for each.
+#[inline(always)]
+fn insert_all(bits: &mut [Block], rows: &[u32; BLOCK], count: usize) {
+    const STEP: usize = 16;
+    let halves = <[U32]>::mut_from_bytes(bits.as_mut_bytes()).expect("a word is two halves");
+    let last = u32::try_from(halves.len().checked_sub(1).expect("a list has rows")).unwrap_or(u32::MAX);
+    let (mut places, mut masks) = ([0; BLOCK], [0; BLOCK]);
+    for at in 0..BLOCK {
+        places[at] = (rows[at] / 32).min(last);
+        masks[at] = u32::from((at as u32) < count as u32) << (rows[at] % 32);
+    }
+    // The compiler would otherwise keep them in vectors, and take each out.
+    let (places, masks) = black_box((&places, &masks));
+    let steps = places.as_chunks::<STEP>().0.iter().zip(masks.as_chunks::<STEP>().0);
+    for (places, masks) in steps.take(count.div_ceil(STEP)) {
+        for at in 0..STEP {
+            // SAFETY: no place is past the last.
+            unsafe { *halves.get_unchecked_mut(places[at] as usize) |= masks[at] };
         }
     }
 }

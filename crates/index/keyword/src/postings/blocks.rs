@@ -5,6 +5,8 @@
 
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod dealt;
+#[cfg(target_arch = "x86_64")]
+mod last;
 
 use bitpacking::{BitPacker, BitPacker4x};
 use zerocopy::little_endian::U32;
@@ -174,6 +176,12 @@ impl<'a> Blocks<'a> {
             BitPacker4x::new().decompress_sorted(previous, packed, rows, width);
         } else {
             *rows = [u32::MAX; BLOCK];
+            #[cfg(target_arch = "x86_64")]
+            if last::suits(packed, width, count) {
+                // SAFETY: the feature is present.
+                unsafe { last::unpack(previous, packed, width, count, rows) };
+                return count;
+            }
             read_short_block(previous, packed, width, count, |index, row| rows[index] = row);
         }
         count
