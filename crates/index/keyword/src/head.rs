@@ -18,3 +18,9 @@ pub(crate) fn length_of(head: u128) -> usize {
 pub(crate) fn first_bytes(head: u128, count: usize) -> u128 {
     head & ((1 << (8 * count)) - 1)
 }
+
+/// Has the bits of a head that a word of this length fills.
+#[inline(always)]
+pub(crate) fn head_mask(length: usize) -> u128 {
+    u128::MAX.unbounded_shr(128 - 8 * length.min(16) as u32)
+}

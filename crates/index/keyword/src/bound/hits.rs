@@ -21,7 +21,7 @@ pub(super) struct Hit {
     pub term: u32,
     /// A place in [`Lists::all`], or [`super::join::STRAYS`].
     pub list: u32,
-    /// For a stray, its place in [`Lists::strays`].
+    /// For a stray, its place in [`Lists::kept`].
     pub posting: u32,
 }
 

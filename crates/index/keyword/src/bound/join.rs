@@ -16,7 +16,7 @@ use crate::{
     postings::{BLOCK, Bitmap, Blocks, Postings, Rows},
 };
 
-/// Stands for a term's strays among the lists that are found. Their postings are places in [`Lists::strays`].
+/// Stands for a term's strays among the lists that are found. Their postings are places among the rows of [`Lists::strays`].
 pub(super) const STRAYS: u32 = u32::MAX;
 /// How many rows ahead a line is asked for.
 pub(super) const AHEAD: usize = 48;
@@ -116,13 +116,9 @@ impl Joiner {
                     self.found.end_list(list as u32);
                 }
             }
-            for stray in lists.terms[term].strays.clone() {
+            if !lists.terms[term].strays.is_empty() {
                 self.row_bits.set(rows);
-                let row = lists.strays[stray].row;
-                if has(&self.row_bits.bits, row) {
-                    self.found.places.push(self.row_bits.place_of(row));
-                    self.found.postings.push(stray as u32);
-                }
+                self.add_marked(lists.strays_of(term), lists.terms[term].strays.start);
             }
             self.found.end_list(STRAYS);
         }
@@ -157,17 +153,27 @@ impl Joiner {
     /// Adds the postings whose rows are marked.
     #[inline(always)]
     fn scan(&mut self, blocks: &Blocks<'_>) {
-        let (mut rows, mut kept) = ([0; BLOCK], [0; 2 * BLOCK]);
+        let mut rows = [0; BLOCK];
         for block in 0..blocks.blocks() {
             blocks.prefetch_block(block + bits::BLOCKS_AHEAD);
-            let (count, mut end) = (blocks.unpack(block, &mut rows), 0_u8);
-            for (at, &row) in rows[..count].iter().enumerate() {
+            let count = blocks.unpack(block, &mut rows);
+            self.add_marked(&rows[..count], block * BLOCK);
+        }
+    }
+
+    /// The same for the rows of the postings from `first` on.
+    #[inline(always)]
+    fn add_marked(&mut self, rows: &[u32], first: usize) {
+        let mut kept = [0; 2 * BLOCK];
+        for (first, rows) in (first..).step_by(BLOCK).zip(rows.chunks(BLOCK)) {
+            let mut end = 0_u8;
+            for (at, &row) in rows.iter().enumerate() {
                 kept[usize::from(end)] = at as u8;
                 end += u8::from(has(&self.row_bits.bits, row));
             }
             for &at in &kept[..usize::from(end)] {
-                self.found.places.push(self.row_bits.place_of(rows[usize::from(at) % BLOCK]));
-                self.found.postings.push((block * BLOCK) as u32 + u32::from(at));
+                self.found.places.push(self.row_bits.place_of(rows[usize::from(at)]));
+                self.found.postings.push(first as u32 + u32::from(at));
             }
         }
     }

@@ -6,7 +6,11 @@ use fixedbitset::Block;
 use tidemark_segment::Stopped;
 use tidemark_text::{Mark, TermId};
 
-use super::{bits, scope::Scope};
+use super::{
+    bits,
+    scope::Scope,
+    strays::{Stray, Strays},
+};
 use crate::{
     KeywordSegment, Stop,
     postings::{BLOCK, Bitmap, Blocks, Postings, Rows},
@@ -16,31 +20,25 @@ use crate::{
 
 /// A root may stand for any number of words. It is asked whether to stop after this many.
 const WORDS_BETWEEN_CHECKS: usize = 512;
-
-/// A posting of one of a root's rare words. Most of a root's words are rare, so they are read as one list.
-#[derive(Clone, Copy)]
-pub(super) struct Stray {
-    pub row: u32,
-    pub tf: u32,
-    /// In the section of lists.
-    pub positions_at: usize,
-}
+/// Few roots have more lists than this, besides their strays.
+const USUAL_LISTS: usize = 6;
 
 /// Which of a term's postings of the candidates are among the part's hits.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum HitsOf {
+    #[default]
     Nothing,
     Strays,
     /// Its sparse lists and its strays.
     AllSparse,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct TermLists {
     /// Places in [`Lists::all`].
     pub dense: Range<usize>,
     pub sparse: Range<usize>,
-    /// Places in [`Lists::strays`], in no order.
+    /// Places in [`Strays::rows`], in no order.
     pub strays: Range<usize>,
     pub postings: usize,
     /// How many of those are in its sparse lists and strays.
@@ -51,21 +49,38 @@ pub(super) struct TermLists {
 #[derive(Default)]
 pub(super) struct Lists<'a> {
     pub all: Vec<Postings<'a>>,
-    pub strays: Vec<Stray>,
+    pub strays: Strays<'a>,
+    /// Those that hits name.
+    pub kept: Vec<Stray>,
     /// For each term, and then for each mark.
     pub terms: Vec<TermLists>,
 }
 
 impl<'a> Lists<'a> {
-    pub fn with_room_for(terms: usize) -> Self {
-        Self { all: Vec::with_capacity(terms), strays: Vec::new(), terms: Vec::with_capacity(terms) }
+    pub fn with_room_for(terms: usize, roots: usize) -> Self {
+        Self {
+            all: Vec::with_capacity(terms + USUAL_LISTS * roots.min(8)),
+            terms: Vec::with_capacity(terms),
+            ..Self::default()
+        }
+    }
+
+    /// Follows the last term. A mark that is not given has no rows.
+    pub fn push_marks(&mut self, marks: impl Iterator<Item = (Mark, Postings<'a>)>) {
+        let first = self.terms.len();
+        self.terms.reserve(Mark::ALL.len() + 1);
+        self.terms.resize(first + Mark::ALL.len(), TermLists::default());
+        for (mark, list) in marks {
+            self.push_word(Some(list));
+            self.terms.swap_remove(first + mark as usize);
+        }
     }
 
     /// Adds the next term, which is a word or a mark.
     pub fn push_word(&mut self, list: Option<Postings<'a>>) {
         let first = self.all.len();
         self.all.extend(list);
-        self.end_term(first, self.strays.len());
+        self.end_term(first, self.strays.rows().len());
     }
 
     pub fn push_root(
@@ -74,22 +89,12 @@ impl<'a> Lists<'a> {
         words: impl Iterator<Item = Entry<'a>>,
         stop: Stop<'_>,
     ) -> Result<(), Stopped> {
-        let (first, first_stray) = (self.all.len(), self.strays.len());
+        let (first, first_stray) = (self.all.len(), self.strays.rows().len());
         for (number, list) in words.map(|entry| segment.postings(entry)).enumerate() {
             if number % WORDS_BETWEEN_CHECKS == WORDS_BETWEEN_CHECKS - 1 {
                 stop()?;
             }
-            if list.count() >= BLOCK {
-                self.all.push(list);
-                continue;
-            }
-            self.strays.reserve(list.count().max(256));
-            let mut positions_at = list.position_offset(0);
-            list.for_each(|posting, row| {
-                let tf = list.tf(posting);
-                self.strays.push(Stray { row, tf, positions_at });
-                positions_at += tf as usize * segment.lengths.position_width(row);
-            });
+            if list.count() >= BLOCK { self.all.push(list) } else { self.strays.push(list) }
         }
         self.end_term(first, first_stray);
         Ok(())
@@ -109,7 +114,7 @@ impl<'a> Lists<'a> {
                 blocks.prefetch_table();
             }
         }
-        let strays = first_stray..self.strays.len();
+        let strays = first_stray..self.strays.rows().len();
         self.terms.push(TermLists {
             dense: first..first_sparse,
             sparse: first_sparse..self.all.len(),
@@ -136,7 +141,7 @@ impl<'a> Lists<'a> {
                 for (_, blocks) in self.blocks(term).take(WORDS_BETWEEN_CHECKS) {
                     bits::prefetch_start(blocks, scope);
                 }
-                self.strays_of(term).iter().for_each(|stray| bits::insert(bits, stray.row));
+                self.strays_of(term).iter().for_each(|&row| bits::insert(bits, row));
                 for (_, blocks) in self.blocks(term) {
                     bits::scatter(blocks, scope, bits);
                 }
@@ -158,7 +163,7 @@ impl<'a> Lists<'a> {
                         .unpack(block, rows[end..].first_chunk_mut().expect("there is a block to spare"));
                 }
             }
-            rows[end..].iter_mut().zip(self.strays_of(term)).for_each(|(row, stray)| *row = stray.row);
+            rows[end..][..self.terms[term].strays.len()].copy_from_slice(self.strays_of(term));
             end += self.terms[term].strays.len();
             runs += self.terms[term].sparse.len() + self.terms[term].strays.len();
         }
@@ -172,7 +177,7 @@ impl<'a> Lists<'a> {
 
     /// Frees the strays, but for those that hits name.
     pub fn keep_only(&mut self, strays: Vec<Stray>) {
-        self.strays = strays;
+        (self.strays, self.kept) = (Strays::default(), strays);
         self.terms.iter_mut().for_each(|term| term.strays = 0..0);
     }
 
@@ -207,8 +212,9 @@ impl<'a> Lists<'a> {
         })
     }
 
+    /// The rows of a term's strays.
     #[inline(always)]
-    pub fn strays_of(&self, term: TermId) -> &[Stray] {
-        &self.strays[self.terms[term].strays.clone()]
+    pub fn strays_of(&self, term: TermId) -> &[u32] {
+        &self.strays.rows()[self.terms[term].strays.clone()]
     }
 }

@@ -157,9 +157,9 @@ impl Sweep<'_, '_> {
                 }
             },
         );
-        for stray in lists.strays_of(term) {
-            windows[stray.row as usize / WINDOW_ROWS]
-                .push(packed(stray.row, stray.tf.min(u8::MAX.into()) as u8));
+        let strays = lists.strays.postings(lists.terms[term].strays.clone().map(|place| place as u32));
+        for (&row, (list, posting)) in lists.strays_of(term).iter().zip(strays) {
+            windows[row as usize / WINDOW_ROWS].push(packed(row, list.small_tfs[posting]));
         }
         windows
     }

@@ -8,10 +8,13 @@ use std::{ops::Range, sync::OnceLock};
 use tidemark_segment::checked_apart;
 
 use super::{Dictionary, Entry};
-use crate::encoding::{U40, array, prefetch};
+use crate::{
+    encoding::{U40, array, prefetch},
+    head::{head_mask, head_of},
+};
 
-/// The words for each of the guide's. It takes half a byte a word.
-const SPACING: usize = 16;
+/// The words for each of the guide's. It takes two bytes a word. A search fetches about as many entries in vain.
+const SPACING: usize = 4;
 /// How many entries ahead one is asked for.
 const AHEAD: usize = 64;
 
@@ -91,11 +94,21 @@ impl<'a, 'r> RootSearch<'a, 'r> {
             (self.order.expect("the search has ended"), self.dictionary, self.root);
         // The guide tells only eight bytes apart, so the first word of a longer root may be anywhere.
         let may_precede = if root.len() <= size_of::<u64>() { SPACING.min(order.len()) } else { order.len() };
-        let first = order[..may_precede].partition_point(|&at| dictionary.entry(at).word < root);
+        let (head, kept) = (head_of(root), head_mask(root.len()));
+        let is_own = move |entry: &Entry<'_>| {
+            entry.word.len() >= root.len()
+                && entry.head() & kept == head
+                && (root.len() <= 16 || entry.word.starts_with(root))
+        };
+        let first = order[..may_precede].partition_point(|&at| {
+            let entry = dictionary.entry(at);
+            let (own, sought) = (entry.head().swap_bytes(), head.swap_bytes());
+            own < sought || own == sought && entry.word < root
+        });
         let entries = (first..order.len()).map(move |place| {
             order.get(place + AHEAD - SPACING).inspect(|at| self.fetch(at));
             dictionary.entry(order[place])
         });
-        entries.take_while(move |entry| entry.word.starts_with(root))
+        entries.take_while(is_own)
     }
 }
