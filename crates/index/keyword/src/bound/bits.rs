@@ -31,7 +31,7 @@ pub(super) fn insert(bits: &mut [Block], row: u32) {
 }
 
 #[inline(always)]
-fn blocks_within(blocks: &Blocks<'_>, scope: Scope<'_>) -> impl Iterator<Item = usize> {
+pub(super) fn blocks_within(blocks: &Blocks<'_>, scope: Scope<'_>) -> impl Iterator<Item = usize> {
     let first_row = |block: usize| block.checked_sub(1).map_or(0, |before| blocks.last_row(before));
     (0..blocks.blocks()).filter(move |&block| scope.touches(first_row(block), blocks.last_row(block)))
 }

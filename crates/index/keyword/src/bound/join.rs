@@ -214,3 +214,16 @@ pub(super) fn probe(bitmap: &Bitmap<'_>, rows: &[u32], mut visit: impl FnMut(usi
         visit(place, bitmap.contains(row));
     }
 }
+
+/// Keeps the rows that a dense list has, or if not `wanted`, those that it lacks.
+#[inline(always)]
+pub(super) fn retain(bitmap: &Bitmap<'_>, wanted: bool, rows: &mut Vec<u32>) {
+    let (all, mut kept) = (&mut rows[..], 0);
+    for place in 0..all.len() {
+        prefetch(bitmap.words, all[(place + AHEAD).min(all.len() - 1)] as usize / 64);
+        let row = all[place];
+        all[kept.min(place)] = row;
+        kept += usize::from(bitmap.contains(row) == wanted);
+    }
+    rows.truncate(kept);
+}

@@ -150,15 +150,16 @@ impl<'a> Lists<'a> {
         Ok(())
     }
 
-    /// The rows in the terms' sparse lists and strays, ascending.
-    pub fn sparse_rows(&self, terms: &[TermId]) -> Vec<u32> {
+    /// The rows in the terms' sparse lists and strays, ascending, at least within the scope.
+    pub fn sparse_rows(&self, terms: &[TermId], scope: Scope<'_>) -> Vec<u32> {
         let postings: usize = terms.iter().map(|&term| self.terms[term].sparse_postings).sum();
         let (mut rows, mut end, mut runs) = (vec![0; postings + BLOCK], 0, 0);
         for &term in terms {
             for (_, blocks) in self.blocks(term) {
-                (0..bits::BLOCKS_AHEAD).for_each(|block| blocks.prefetch_block(block));
-                for block in 0..blocks.blocks() {
-                    blocks.prefetch_block(block + bits::BLOCKS_AHEAD);
+                bits::prefetch_start(blocks, scope);
+                let mut ahead = bits::blocks_within(blocks, scope).skip(bits::BLOCKS_AHEAD);
+                for block in bits::blocks_within(blocks, scope) {
+                    ahead.next().inspect(|&block| blocks.prefetch_block(block));
                     end += blocks
                         .unpack(block, rows[end..].first_chunk_mut().expect("there is a block to spare"));
                 }

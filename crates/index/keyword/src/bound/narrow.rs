@@ -111,7 +111,7 @@ impl Narrowing<'_, '_> {
                 if own().all(|own| own.dense.is_empty())
                     && (is_one_list || self.at_most(need) * SORTED_ONE_IN <= self.rows as usize)
                 {
-                    let mut rows = self.lists.sparse_rows(terms);
+                    let mut rows = self.lists.sparse_rows(terms, self.scope);
                     self.scope.retain(&mut rows);
                     return Ok(RowSet::of_list(rows));
                 }
@@ -216,6 +216,11 @@ impl Narrowing<'_, '_> {
             #[inline(always)]
             || {
                 bitmaps.iter().for_each(|bitmap| join::prefetch_probe(bitmap, rows));
+                if let ([bitmap], true) =
+                    (&bitmaps[..], terms.iter().all(|&it| lists.terms[it].sparse_postings == 0))
+                {
+                    return join::retain(bitmap, wanted, rows);
+                }
                 joiner.join_sparse(lists, terms, rows);
                 joiner.end_rows(rows);
                 let places = &joiner.found.places;

@@ -30,9 +30,11 @@ pub(crate) fn count_root(
     let mut lists = Lists::default();
     lists.push_root(segment, segment.dictionary.of_root(root), stop)?;
     if lists.terms[0].dense.is_empty() && lists.terms[0].postings * SORTED_ONE_IN <= segment.rows() as usize {
-        return Ok(
-            lists.sparse_rows(&[0]).iter().filter(|&&row| visible.contains(row as usize)).count() as u64
-        );
+        return Ok(lists
+            .sparse_rows(&[0], Scope::default())
+            .iter()
+            .filter(|&&row| visible.contains(row as usize))
+            .count() as u64);
     }
     let mut bits = vec![0; visible.as_slice().len()];
     lists.add_sparse_rows(0, Scope::default(), &mut bits, stop)?;

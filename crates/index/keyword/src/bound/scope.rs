@@ -26,16 +26,20 @@ impl<'a> Scope<'a> {
     /// Whether it has any row from `first` to `last`, which may be past the segment's end.
     #[inline(always)]
     pub fn touches(self, first: u32, last: u32) -> bool {
-        self.0.is_none_or(|groups| {
-            let end = groups.len().min((last / GROUP_ROWS) as usize + 1);
-            groups.contains_any_in_range(end.min((first / GROUP_ROWS) as usize)..end)
-        })
+        let Some(groups) = self.0 else { return true };
+        let (first, last) = ((first / GROUP_ROWS) as usize, (last / GROUP_ROWS) as usize);
+        if last - first >= 64 {
+            return groups.contains_any_in_range(groups.len().min(first)..groups.len().min(last + 1));
+        }
+        let word = |place: usize| groups.as_slice().get(place).copied().unwrap_or(0);
+        let from_first = word(first / 64) >> (first % 64) | word(first / 64 + 1) << 1 << (63 - first % 64);
+        from_first << (63 - (last - first)) != 0
     }
 
     /// Keeps the listed rows that it has.
     pub fn retain(self, rows: &mut Vec<u32>) {
         if let Some(groups) = self.0 {
-            super::bits::retain(rows, |_, row| groups.contains((row / GROUP_ROWS) as usize));
+            super::bits::retain(rows, |_, row| super::bits::has(groups.as_slice(), row / GROUP_ROWS));
         }
     }
 

@@ -159,12 +159,14 @@ impl Sieve {
         }
     }
 
-    /// Two words that are close in every row that passes. A citation names none, as most rows with its numbers have it.
+    /// Two words that are close in every row that passes.
     pub fn pair(&self, is_word: &impl Fn(TermId) -> bool) -> Option<Pair> {
         match self {
             Self::Route(route) => route.pair(is_word),
             Self::All(parts) => parts.iter().find_map(|part| part.pair(is_word)),
-            Self::Necessary(_) | Self::Any(_) | Self::Not(_) | Self::Term(_) | Self::Marked(_) => None,
+            Self::Necessary(inner) => inner.pair(is_word),
+            Self::Any(parts) if parts.len() == 1 => parts[0].pair(is_word),
+            Self::Any(_) | Self::Not(_) | Self::Term(_) | Self::Marked(_) => None,
         }
     }
 
