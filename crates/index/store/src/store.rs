@@ -95,6 +95,7 @@ pub struct Store {
     pub(crate) projector: Projector,
     pub(crate) tabler: Tabler,
     pub(crate) links: Links,
+    pub(crate) lone_dense_rows: AtomicU64,
     pub(crate) cards: Cards,
     /// The files that this round of scrubbing has yet to verify, each with its index unless it is the cold store's.
     unscrubbed: Mutex<BTreeMap<String, Option<Index>>>,
@@ -131,6 +132,7 @@ impl Store {
             tally_upkeep: Mutex::default(),
             projector: Projector::new(has_rows),
             tabler: Tabler::new(has_rows),
+            lone_dense_rows: Default::default(),
             recent_views: RecentViews::default(),
             screens: Screens::default(),
             long_texts: LongTexts::default(),

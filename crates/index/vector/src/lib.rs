@@ -20,12 +20,12 @@ pub use cells::{Assignment, Codebook, Codebooks, Directive, Effect, Generation, 
 pub use closeness::{is_close_dense, is_close_tokens};
 pub use crew::Crew;
 pub use dense::{
-    ANY_TAG, Band, Brief, Card, CardQuery, CardSlot, CellTable, DenseCollector, DenseSearch, DenseSegment,
-    Explored, Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset, Surveys,
-    TableView, TableWriter, TagFilter, Tags, Trail, Umpire, encode_dense, is_same_dense,
+    ANY_TAG, Band, Bounded, Brief, Card, CardQuery, CardSlot, CellTable, DenseCollector, DenseSearch,
+    DenseSegment, Explored, Hopeful, LooseRow, Matching, Part, RowId, RowLocator, Ruling, Shortcuts, Subset,
+    Surveys, TableView, TableWriter, TagFilter, Tags, Trail, Umpire, encode_dense, is_same_dense,
 };
 pub use quantize::{InvalidVector, Vectors, are_safe_scales, check};
-pub use ranks::near_rank;
+pub use ranks::{near_rank, retain_passing};
 pub use token::{
     MaxSim, TokenSegment, encode_byte_tokens, encode_tokens, encode_tokens_in, is_same_tokens, reduce_tokens,
 };

@@ -26,7 +26,7 @@ pub(crate) fn extend_passing<T: Copy>(kept: &mut Vec<T>, all: impl ExactSizeIter
 
 /// As [`Vec::retain`], with no branch either.
 #[inline(always)]
-pub(crate) fn retain_passing<T: Copy>(all: &mut Vec<T>, test: impl Fn(&T) -> bool) {
+pub fn retain_passing<T: Copy>(all: &mut Vec<T>, test: impl Fn(&T) -> bool) {
     let mut count = 0;
     for place in 0..all.len() {
         let own = all[place];

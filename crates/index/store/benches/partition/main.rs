@@ -5,6 +5,7 @@
 //! A folder that is already loaded is reopened. Times are thread CPU, and leave out making the data.
 
 mod cluster;
+mod crowds;
 mod dense;
 mod options;
 mod searches;
@@ -65,8 +66,8 @@ struct Bench {
 
 impl Bench {
     fn open(options: Options, folder: &Path) -> Self {
-        let shape =
-            CorpusShape { dense_dims: options.dense_dims, token_dims: options.token_dims, ..options.corpus };
+        let Options { dense_dims, token_dims, dump, .. } = options;
+        let shape = CorpusShape { dense_dims, token_dims, dump: dump.map(|end| (0, end)), ..options.corpus };
         let env = Env::real(folder).unwrap();
         let corpus = CORPUS.get_or_init(|| Corpus::open(shape, options.opinions.as_deref()).unwrap());
         let config = StoreConfig::new(options.slots(), corpus.shape().dense_dims, corpus.shape().token_dims);
@@ -363,6 +364,9 @@ fn main() {
     if evicted > 0 {
         bench.store.maintain(Index::Dense, Tier::Disk).unwrap();
         bench.evict(folder, evicted);
+    }
+    if let Some(dumped) = bench.options.dump {
+        return bench.search_crowds(dumped);
     }
     if bench.options.walls {
         return bench.search_behind_walls();

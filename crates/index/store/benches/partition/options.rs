@@ -78,7 +78,10 @@ pub struct Options {
     /// Time each search at rest behind several walls, and with none
     #[arg(long)]
     pub walls: bool,
-    /// With --dense-only, --walls or --cluster: how many of the searches to check against an exact one
+    /// Aim searches at the --near-duplicates, seal those, and add this many more, which the token index gets last. It uses up the folder
+    #[arg(long)]
+    pub dump: Option<u64>,
+    /// With --dense-only, --walls or --cluster: how many of the searches to check against an exact one. With --dump: to digest
     #[arg(long, default_value_t = 0)]
     pub recall: u64,
     /// With --dense-only: every search also names this many courts, whatever their sizes

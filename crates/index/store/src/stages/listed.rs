@@ -9,7 +9,7 @@ use tidemark_core::{Commit, Index};
 use tidemark_segment::Stopped;
 use tidemark_vector::{CardQuery, DenseSegment, near_rank};
 
-use super::{best::Best, cards::Deck, conditions::Conditions};
+use super::{best::Best, cards::Deck, conditions::Conditions, unreported::drop_unreported};
 use crate::{
     segment::Location,
     table::Ordinal,
@@ -55,6 +55,12 @@ impl Listed<'_, '_> {
         while highest >= best.threshold() {
             let lowest = near_rank(&bounds, rank, |&bound| bound).max(best.threshold());
             let mut hopeful = self.visible_within(lowest..=highest, &bounds, conditions);
+            drop_unreported(
+                &mut hopeful,
+                (self.pass, best),
+                |own| own.ordinal,
+                |own, last| own.at_most < last.score,
+            );
             hopeful.sort_unstable_by(|a, b| a.at_most.total_cmp(&b.at_most));
             for batch in hopeful.rchunks(BATCH) {
                 check(self.stop)?;
@@ -167,6 +173,9 @@ impl Listed<'_, '_> {
         let mut taken = Vec::with_capacity(batch.len());
         for (_, &Hopeful { at_most, ordinal, .. }) in passed {
             let Verdict::Taken(document) = self.pass.judge(ordinal) else { continue };
+            if !document.is_eligible() {
+                self.pass.reader.documents.table.note_if_lacking(ordinal);
+            }
             let is_reported = |index| document.born[index].is_none() && !best.is_unreported(index, at_most);
             if document.is_eligible() || Index::ALL.into_iter().any(is_reported) {
                 // A version that will not do for this search has no birth in `document`.

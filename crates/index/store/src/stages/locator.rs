@@ -1,6 +1,6 @@
 //! From the entries of the table of cells to their rows.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use arc_swap::Guard;
 use tidemark_core::Commit;
@@ -18,6 +18,8 @@ pub(super) struct Locator<'a> {
     /// A card rules out most rows with one cache miss, where finding and scoring the row takes three.
     cards: Option<(Guard<Arc<Deck>>, CardQuery)>,
     sealed: Option<SealedEntries>,
+    /// How many rows it has been asked to find.
+    pub located: Cell<usize>,
 }
 
 impl<'a> Locator<'a> {
@@ -25,6 +27,7 @@ impl<'a> Locator<'a> {
         let deck = reader.store.cards.at(reader.view.at.dense);
         Self {
             reader,
+            located: Cell::new(0),
             sealed: SealedEntries::of(reader),
             cards: deck.map(|deck| (deck, CardQuery::new(query))),
         }
@@ -51,6 +54,7 @@ impl RowLocator for Locator<'_> {
     }
 
     fn locate(&self, ids: &[RowId], rows: &mut dyn FnMut(usize, u32, u32)) {
+        self.located.update(|count| count + ids.len());
         let versions = Vec::from_iter(ids.iter().map(|id| (Ordinal(id.document), Commit(id.born))));
         let locations = segment::locate_all(&self.reader.dense.snapshot.segments, &versions);
         for (place, found) in locations.into_iter().enumerate() {

@@ -128,6 +128,11 @@ impl Sighting {
 
 impl Stored {
     #[inline]
+    fn low_births(&self) -> PerIndex<u32> {
+        self.born.map(|born| born.get())
+    }
+
+    #[inline]
     fn born(&self, index: Index) -> Option<Commit> {
         Some(Commit(self.born[index].get().into())).filter(|&born| born > Commit::ZERO)
     }
@@ -166,8 +171,18 @@ impl Entry {
         (0..bytes).step_by(64).for_each(|offset| prefetch(start.wrapping_add(offset)));
     }
 
-    pub fn clear(&self) {
-        *self.0.lock() = Stored::default();
+    pub fn clear(&self, unusual: &Unusual, ordinal: Ordinal) {
+        let mut stored = self.0.lock();
+        unusual.lacking.forget(ordinal, stored.low_births());
+        *stored = Stored::default();
+    }
+
+    #[inline]
+    pub fn note_if_lacking(&self, unusual: &Unusual, ordinal: Ordinal) {
+        let stored = self.0.lock();
+        if stored.outline.is_plain() && !stored.outline.has(Outline::MIXED_REVISIONS) {
+            unusual.lacking.note(ordinal, stored.low_births());
+        }
     }
 
     pub fn set_key(&self, key: DocKey) {
@@ -247,6 +262,7 @@ impl<'a> Locked<'a> {
 
     fn note_if_unusual(&self, before: Outline, after: Outline) {
         let Some((unusual, ordinal)) = self.unusual else { return };
+        unusual.lacking.forget(ordinal, self.stored.low_births());
         if after.tombstones() > 0 || self.has_facts() {
             unusual.note_seals(ordinal, self);
         }

@@ -12,6 +12,7 @@ mod doubts;
 mod earlier;
 mod entry;
 mod key_map;
+mod lacking;
 pub mod packed;
 mod removals;
 mod tombstone;
@@ -28,6 +29,7 @@ pub use document::{Born, Contender, Document, Joining, Lack};
 pub use entry::Sighting;
 use entry::{Entry, Locked};
 use key_map::KeyMap;
+pub use lacking::LackingAt;
 use parking_lot::{Mutex, RwLock};
 pub use removals::NotedRemoval;
 use tidemark_core::{Commit, DocKey, Index, View};
@@ -100,6 +102,12 @@ impl Table {
         self.entry(ordinal).sight(view)
     }
 
+    /// Adds the document to [`Unusual::lacking`], if it belongs there.
+    #[inline]
+    pub fn note_if_lacking(&self, ordinal: Ordinal) {
+        self.entry(ordinal).note_if_lacking(&self.unusual, ordinal);
+    }
+
     /// The birth of the version that the index holds at `commit`, whatever the other indexes have deleted.
     #[inline]
     pub fn born_at(&self, ordinal: Ordinal, index: Index, commit: Commit) -> Option<Commit> {
@@ -159,7 +167,7 @@ impl Table {
     pub fn free(&self, ordinal: Ordinal) {
         let key = self.key(ordinal);
         self.key_map(key).write().remove(tag(key), ordinal);
-        self.entry(ordinal).clear();
+        self.entry(ordinal).clear(&self.unusual, ordinal);
         self.unusual.note_seals(ordinal, &Document::default());
         self.freed.lock().push(ordinal);
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use tidemark_core::{Commit, Doubt, Index, Revision};
 
-use super::{Document, Lazy, Ordinal, Version, doubts::all_noted, filled};
+use super::{Document, Lazy, Ordinal, Version, doubts::all_noted, filled, lacking::Lacking};
 
 /// 128 KiB of bits.
 const CHUNK_ORDINALS: usize = 1 << 20;
@@ -30,6 +30,8 @@ pub struct Unusual {
     has_had_seals: AtomicBool,
     /// Those with an earlier version, or whose latest versions differ in revision.
     pub revised: OrdinalSet,
+    /// Some of those that an index has yet to receive.
+    pub lacking: Lacking,
 }
 
 impl Unusual {

@@ -204,6 +204,11 @@ impl<F: IndexFormat> Pass<'_, F> {
         self.reader.view != pinned && born(&self.reader.view) != born(&pinned)
     }
 
+    /// Whether a version in this index may not do for the search, even if every index has the same revision.
+    pub(super) fn may_refuse(&self, index: Index) -> bool {
+        self.needs.doubted[index] || index == Index::Token && self.needs.real_tokens
+    }
+
     /// Whether a document with these unsealed versions can only be left out, and only by indexes that are past reporting it.
     pub(super) fn is_surely_unreported(
         &self,

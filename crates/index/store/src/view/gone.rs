@@ -4,7 +4,10 @@
 //! another index has yet to receive, or a docket that was sealed at once. A dense search that meets a crowd weeds its
 //! rows in bulk. Those that are dead or sealed stay so, and either stage leaves them with the segment for later searches to skip.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::{Commit, Index, PerIndex};
@@ -14,9 +17,9 @@ use tidemark_vector::{DenseSegment, Hopeful, RowId};
 use super::{Pass, Reader};
 use crate::{
     formats::IndexFormat,
-    segment::{Finds, Gone, Segment},
+    segment::{Finds, Gone, Segment, Span},
     store::with_index,
-    table::Ordinal,
+    table::{LackingAt, Ordinal},
 };
 
 /// Each row's life, and then its document, is asked for this many rows early.
@@ -65,24 +68,25 @@ impl RowFilter for Remaining<'_> {
 /// Dense rows that are sealed though their own index still holds them, so that the table of cells has their entries. This tells
 /// them by what an entry says, which is far quicker than finding its row.
 pub struct SealedEntries {
-    /// By segment: its last commit, and the documents whose rows there are gone.
-    segments: Vec<(Commit, Arc<FixedBitSet>)>,
+    /// The commits of each segment that has any, and the documents whose rows there are gone.
+    segments: Vec<(RangeInclusive<u64>, Arc<FixedBitSet>)>,
 }
 
 impl SealedEntries {
     /// Nothing, if searches have found none.
     pub fn of(reader: &Reader<'_>) -> Option<Self> {
-        let (segments, last_release) = (&reader.dense.snapshot.segments, reader.documents.last_release());
-        let known = |segment: &Segment<_>| segment.gone.documents_at(reader.view.at, last_release);
-        let last = segments.iter().rposition(|segment| known(segment).is_some())?;
-        let each = segments[..=last].iter().map(|it| (it.span().last, known(it).unwrap_or_default()));
-        Some(Self { segments: each.collect() })
+        let last_release = reader.documents.last_release();
+        let segments = Vec::from_iter(reader.dense.snapshot.segments.iter().filter_map(|segment| {
+            let Span { first, last } = segment.span();
+            Some((first.0..=last.0, segment.gone.documents_at(reader.view.at, last_release)?))
+        }));
+        (!segments.is_empty()).then_some(Self { segments })
     }
 
     #[inline]
     pub fn contains(&self, id: RowId) -> bool {
-        let place = self.segments.iter().filter(|(last, _)| last.0 < id.born).count();
-        self.segments.get(place).is_some_and(|(_, documents)| documents.contains(id.document as usize))
+        let own = self.segments.iter().find(|(commits, _)| commits.contains(&id.born));
+        own.is_some_and(|(_, documents)| documents.contains(id.document as usize))
     }
 }
 
@@ -96,6 +100,16 @@ impl Reader<'_> {
 impl<F: IndexFormat> Pass<'_, F> {
     pub fn rows_to_skip(&self, segment: usize) -> Option<Arc<FixedBitSet>> {
         self.reader.gone_rows(&self.segments[segment])
+    }
+
+    /// The documents that are known to be missing from some indexes, and whose place in the lists of those left out
+    /// depends on nothing else.
+    pub fn known_lacking(&self) -> impl Iterator<Item = LackingAt<'_>> {
+        let sets = self.reader.documents.table.unusual.lacking.at(self.reader.view.at);
+        let others = || Index::ALL.into_iter().filter(|&index| index != F::INDEX);
+        sets.filter(move |set| {
+            !set.lacks[F::INDEX] && others().all(|it| set.lacks[it] || !self.may_refuse(it))
+        })
     }
 
     /// Takes a row that the index does not hold at the view, and notes it if it has died.
@@ -187,6 +201,9 @@ impl Pass<'_, DenseSegment> {
                 self.note_gone(hopeful.segment as usize, hopeful.row);
                 continue;
             };
+            if born.values().any(Option::is_none) {
+                table.note_if_lacking(ordinal);
+            }
             let is_useless = self.is_surely_unreported(&born, |index| is_unreported(index, hopeful.at_most));
             if !is_useless || self.is_sealed_since(ordinal) {
                 rows[kept] = hopeful;

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::{Index, View};
+use tidemark_core::{DocKey, Index, View};
 use tidemark_env::MemoryDisk;
 use tidemark_store::{Store, Tier};
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
@@ -155,4 +155,97 @@ fn what_searches_have_learnt_to_skip_changes_no_list_at_any_view() {
         }
     }
     assert!(store.searches_by_table() > 300, "{}", store.searches_by_table());
+}
+
+/// Searches among 20,000 near-duplicates that lie so far apart, while they are missing, whole and then sealed.
+/// It returns a digest of the lists, and the most rows that a search of plain words handled one by one once others had met the crowd.
+fn search_near_duplicates(spread: f32) -> (String, u64) {
+    const ORDINARY: u32 = 20_000;
+    let random = &mut StdRng::seed_from_u64(2);
+    let mut near = |centre: f32, spread: f32| {
+        Vec::from_iter((0..DENSE_DIMS).map(|_| centre + spread * random.random_range(-1.0..1.0)))
+    };
+    let puts = Vec::from_iter((0..2 * ORDINARY).map(|document| {
+        let (text, vector) = match document < ORDINARY {
+            true => ("court appeal", near(0.0, 1.0)),
+            false => (if document % 5 < 2 { "lien waiver" } else { "writ" }, near(1.0, spread)),
+        };
+        Op::Put(document, 1, Filing { text: text.into(), vector, ..Filing::from_seed(document.into()) })
+    }));
+    let (ordinary, crowd) = puts.split_at(ORDINARY as usize);
+    let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+    history.commit_to_all(ordinary.to_vec());
+    history.feed(&store);
+    let (mut sample, generation) = (Sample::new(DENSE_DIMS), Generation(1));
+    store.sample(3000, &mut sample);
+    let install = tidemark_vector::train(generation, &sample, 64, 1, &|| false).unwrap();
+    let tolerate = Directive::Tolerate { generation, tolerance: 0.3 };
+    history.directives =
+        [install, tolerate, Directive::Move { generation, below: 256 }].map(|it| it.encode()).into();
+    history.commit_to_all([]);
+
+    let searches = Vec::from_iter((0..12).map(|number| Search {
+        // The crowd has every match of the phrase, however far the vector is from it.
+        text: ["court", "court", "\"lien waiver\""][number % 3].into(),
+        vector: near(if number % 6 == 5 { -1.0 } else { 1.0 }, 0.5),
+        court: (number % 4 == 1).then_some(2),
+        exact: number % 12 == 7,
+        candidates: 50,
+        depth: 50,
+        ..Search::default()
+    }));
+    let every = |step, ops: &[Op]| Vec::from_iter(ops.iter().step_by(step).cloned());
+    let steps = [
+        vec![
+            (Index::Keyword, crowd[200..].to_vec()),
+            (Index::Dense, crowd.to_vec()),
+            (Index::Token, every(999, crowd)),
+        ],
+        vec![(Index::Keyword, crowd[..200].to_vec()), (Index::Token, every(500, crowd))],
+        vec![(Index::Token, crowd.to_vec())],
+        vec![(Index::Token, (ORDINARY + 300..2 * ORDINARY).map(|it| Op::Delete(it, 1)).collect())],
+    ];
+    let (mut views, mut lists, mut most_lone_rows) = (Vec::new(), Vec::new(), 0);
+    for step in steps {
+        step.into_iter().for_each(|(index, ops)| _ = history.commit(index, ops));
+        history.feed(&store);
+        let run = |view| {
+            Vec::from_iter(searches.iter().map(|search| {
+                let before = store.lone_dense_rows();
+                (search.run(&store, view).dense, store.lone_dense_rows() - before)
+            }))
+        };
+        let first = Vec::from_iter(run(history.view()).into_iter().map(|(list, _)| list));
+        while store.maintain(Index::Dense, Tier::Disk).unwrap() {}
+        run(history.view());
+        let plain =
+            run(history.view()).into_iter().zip(&searches).filter(|(_, search)| !search.query().binds());
+        most_lone_rows = plain.map(|((_, rows), _)| rows).fold(most_lone_rows, u64::max);
+        views.push(history.view());
+        lists.push(first);
+        for (&view, lists) in views.iter().zip(&lists) {
+            assert!(run(view).iter().map(|(list, _)| list).eq(lists), "{view:?}");
+        }
+    }
+    assert!(store.searches_by_table() > 50, "{}", store.searches_by_table());
+    let listed = lists.iter().flatten().flat_map(|list| {
+        let left_out = list.left_out.iter().map(|it| (it.key.0, it.score.to_bits()));
+        list.candidates.iter().map(|it| (it.key.0, it.score.to_bits())).chain(left_out)
+    });
+    let digest = DocKey::of(&format!("{:?}", Vec::from_iter(listed)));
+    (format!("{:032x}", u128::from_be_bytes(digest.0)), most_lone_rows)
+}
+
+/// The digests are those of 0.6.0, which handled every row of a crowd by itself. Holds replay only while they stay.
+#[test]
+fn near_duplicates_are_sifted_in_bulk_and_give_the_same_lists() {
+    for (spread, expected) in [
+        (0.0, "cdccb02c7c38b1a462ecd54c819d97bf"),
+        (0.003, "94da75f4aa04d647b6b69c153d48d6ce"),
+        (0.1, "500236bb6cc3101cb2bfac07dd15c652"),
+    ] {
+        let (digest, most_lone_rows) = search_near_duplicates(spread);
+        assert_eq!(digest, expected, "{spread}");
+        assert!(most_lone_rows < 10_000, "{most_lone_rows} at {spread}");
+    }
 }

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use fixedbitset::FixedBitSet;
 use tidemark_segment::{Scored, Stopped};
 
-use super::{Hopeful, Matching};
+use super::{Bounded, Hopeful, Matching};
 
 /// Keeps the best rows. A row is named by its segment's place in the list being searched, and its number there.
 pub trait DenseCollector: Shortcuts {
@@ -53,10 +53,22 @@ pub trait Shortcuts {
     /// Drops ineligible rows whose offer would change nothing. A search calls it once it has met many such rows.
     fn weed(&mut self, _rows: &mut Vec<Hopeful>) {}
 
+    /// Drops some of a segment's rows that it would not list, at a few nanoseconds each. It keeps those that may
+    /// [count](DenseCollector::counts) and score `steering` or more.
+    fn drop_unwanted(&self, _segment: usize, _rows: &mut Vec<Bounded>, _steering: f32) {}
+
+    /// As quickly, drops some items that are ineligible and would not be listed. Each gives its document and the most that it scores.
+    fn drop_unreported<T: Copy>(&self, _items: &mut Vec<T>, _describe: impl Fn(&T) -> (u32, f32)) {}
+
     /// If there is a filter: about how many rows could be scanned in the time that [`Self::matching_rows`] takes.
     fn listing_cost(&self) -> Option<usize>;
 
-    /// For each segment, its rows that may pass the filter. A search asks once at most.
+    /// The same for another call, if that would leave out rows that the last one gave.
+    fn narrowing_cost(&self) -> Option<usize> {
+        None
+    }
+
+    /// For each segment, its rows that may pass the filter. A search asks once for each of those costs, at most.
     fn matching_rows<'a>(&mut self) -> Vec<Matching<'a>>
     where
         Self: 'a;

@@ -15,6 +15,8 @@ use crate::{Generation, cells::LEVELS, kernel::Blocks};
 
 /// Testing a row against a filter takes about as long as scanning this many.
 const TEST_COST: usize = 150;
+/// A search that has no gate yet is taken to need this many times as many tests again.
+const TIMES_MORE_TESTS: usize = 4;
 
 /// Some levels whose entries share a bar.
 pub(super) type Tier = (Range<u16>, f32);
@@ -36,6 +38,10 @@ pub(super) struct Finder<'a> {
     segments: &'a [&'a DenseSegment],
     /// Under a filter, how many more rows of whole cells may be scanned before listing would have been cheaper.
     rows_before_listing: Option<usize>,
+    /// How many listings it has had. After the first, only tests count towards another.
+    listings: u8,
+    /// Since the first.
+    tests: usize,
     /// By segment: every row, until those that may pass the filter have been listed.
     matching: Vec<Matching<'a>>,
     /// Its buffers are large, and a search of the table seldom needs them.
@@ -48,6 +54,8 @@ impl<'a> Finder<'a> {
         Self {
             segments,
             rows_before_listing: listing_cost,
+            listings: 0,
+            tests: 0,
             matching: segments.iter().map(|_| Matching::default()).collect(),
             lister: None,
             picked: Vec::new(),
@@ -55,7 +63,9 @@ impl<'a> Finder<'a> {
     }
 
     pub fn list_matches(&mut self, collector: &mut (impl DenseCollector + 'a)) {
-        (self.matching, self.rows_before_listing) = (collector.matching_rows(), None);
+        self.matching = collector.matching_rows();
+        self.rows_before_listing = collector.narrowing_cost();
+        self.listings += 1;
     }
 
     /// Whether the matches are known to be fewer than this.
@@ -109,16 +119,16 @@ impl<'a> Finder<'a> {
         self.flush(sink)
     }
 
-    /// The entries of one cell of the layer's last round, and perhaps others of its level.
-    pub fn cell(
+    /// The entries of some cells of the layer's last round, and perhaps others of their level.
+    pub fn cells(
         &mut self,
         layer: &mut Layer<'_>,
-        cell: u16,
+        cells: &CellSet,
         tier: &Tier,
         sink: &mut impl Sink<'a>,
     ) -> Result<(), Stopped> {
-        self.list_if_cheaper((layer.generation, &[cell]), sink);
-        self.in_cells(0..self.segments.len(), Cells::These(layer.generation, &[(&[cell], tier.1)]), sink)?;
+        self.list_if_cheaper((layer.generation, cells), sink);
+        self.in_cells(0..self.segments.len(), Cells::These(layer.generation, &[(cells, tier.1)]), sink)?;
         self.loose(layer, (&tier.0, std::slice::from_ref(tier)), sink)?;
         self.flush(sink)
     }
@@ -129,15 +139,16 @@ impl<'a> Finder<'a> {
         (levels, tiers): (&Range<u16>, &[Tier]),
         sink: &mut impl Sink<'a>,
     ) -> Result<(), Stopped> {
+        layer.loose.take_if(|(listing, _)| *listing != self.listings);
         if layer.loose.is_none() && self.matching.iter().any(|matching| !matching.loose.is_empty()) {
             let own = self.segments.iter().zip(&self.matching).enumerate();
             let levelled =
                 own.filter(|(_, (_, own))| !own.loose.is_empty()).map(|(place, (segment, own))| {
                     (place, Levelled::new(segment, &own.loose, layer.generation, layer.levels()))
                 });
-            layer.loose = Some(levelled.collect());
+            layer.loose = Some((self.listings, levelled.collect()));
         }
-        let Some(levelled) = &layer.loose else { return Ok(()) };
+        let Some((_, levelled)) = &layer.loose else { return Ok(()) };
         let mut bars = [f32::NEG_INFINITY; LEVELS];
         tiers.iter().for_each(|(tier, bar)| bars[tier.start.into()..tier.end.into()].fill(*bar));
         self.picked.clear();
@@ -175,9 +186,15 @@ impl<'a> Finder<'a> {
     /// Lists the matches, if scanning whole cells up to these would have cost more.
     fn list_if_cheaper(&mut self, (generation, cells): (Generation, &CellSet), sink: &mut impl Sink<'a>) {
         let Some(left) = self.rows_before_listing else { return };
-        let rows: usize = self.segments.iter().map(|it| it.directory.rows_in(generation, cells)).sum();
-        let coming_tests = if sink.lacks_rows() { rows } else { 0 };
-        let rows = rows + sink.count_tests() * TEST_COST;
+        let tests = sink.count_tests();
+        let (rows, coming_tests) = if self.listings == 0 {
+            let rows = self.segments.iter().map(|it| it.directory.rows_in(generation, cells)).sum();
+            (rows, if sink.lacks_rows() { rows } else { 0 })
+        } else {
+            self.tests += tests;
+            (0, if sink.lacks_rows() { self.tests * TIMES_MORE_TESTS } else { 0 })
+        };
+        let rows = rows + tests * TEST_COST;
         self.rows_before_listing = Some(left.saturating_sub(rows));
         if left <= rows + coming_tests * TEST_COST {
             self.list_matches(sink.collector());

@@ -24,8 +24,8 @@ pub(super) struct Layer<'a> {
     /// How many cells have each level. They are counted only past the hint.
     counts: Option<[u32; LEVELS]>,
     level_error: Option<f64>,
-    /// The segments that have loose rows, each with its place. It is made when it is first needed.
-    pub loose: Option<Vec<(usize, Levelled)>>,
+    /// A listing's number, and the segments that have loose rows in it, each with its place. It is made when it is first needed.
+    pub loose: Option<(u8, Vec<(usize, Levelled)>)>,
     /// The cells at this level and above have been scanned.
     scanned: u16,
     /// How many those are.

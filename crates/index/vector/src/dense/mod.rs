@@ -18,6 +18,7 @@ mod scan;
 mod scorer;
 mod search;
 mod segment;
+mod sieve;
 mod sketch;
 
 mod table;
@@ -34,5 +35,6 @@ pub use scorer::Hopeful;
 pub use search::DenseSearch;
 pub use segment::DenseSegment;
 pub(crate) use shares::{PROMISED_CANDIDATES, promised_share};
+pub use sieve::Bounded;
 pub(crate) use sketch::{Sketcher, sketch_bytes};
 pub use table::{ANY_TAG, CellTable, RowId, RowLocator, TableView, TableWriter, TagFilter, Tags};

@@ -13,13 +13,13 @@ use super::{
     DenseCollector, DenseSegment, Hopeful,
     finder::{Finder, Sink},
     scorer::Scorer,
+    sieve::{Bounded, Limits, Sieve},
     sketch_bytes,
 };
 use crate::kernel::{Blocks, Kernel, Passed, SketchQuery};
 
 /// Coarse planes are scored this many rows at a time.
 const BLOCK_ROWS: usize = 256;
-const SIFT_ROWS: usize = 8;
 /// A segment's rows wait until there are this many, or the scan ends.
 const MOST_PASSED: usize = 512;
 /// The same for the hopeful rows of all segments.
@@ -102,6 +102,7 @@ pub(super) struct Scan<'a, C> {
     /// How many tests have found eligible rows, and others.
     outcomes: (usize, usize),
     scorer: Scorer,
+    sieve: Sieve,
     unchecked_bytes: usize,
     rows_asked_for: usize,
     /// Entries, by segment.
@@ -121,6 +122,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             segments,
             rows_asked_for: ASKED_BYTES / scorer.query.len(),
             scorer,
+            sieve: Sieve::default(),
             unchecked_bytes: 0,
             passed: segments
                 .iter()
@@ -146,7 +148,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     fn sift_passed(&mut self) -> Result<(), Stopped> {
         let mut all = std::mem::take(&mut self.passed);
         for ((passed, segment), gone) in all.iter_mut().zip(self.segments).zip(&self.gone) {
-            passed.iter_mut().for_each(|entry| *entry = segment.row_of(*entry));
+            segment.entries_to_rows(passed);
             if let Some(gone) = gone {
                 passed.retain(|&row| !gone.contains(row as usize));
             }
@@ -165,7 +167,22 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         let width = self.scorer.query.len();
         for start in (0..rows.len()).step_by(BLOCK_ROWS) {
             let count = BLOCK_ROWS.min(rows.len() - start);
-            self.sift_block(place, &rows[start..], count);
+            let (segment, limits) =
+                (self.segments[place], Limits { gate: self.gate(), steering: f32::INFINITY });
+            let left = self.sieve.sift(
+                (place, segment),
+                (&rows[start..], count),
+                (&self.scorer, limits),
+                self.collector,
+            );
+            self.hopeful.extend(left.iter().map(|&Bounded { at_most, row, coarse_dot, .. }| Hopeful {
+                at_most,
+                promise: f32::INFINITY,
+                round: 0,
+                coarse_dot,
+                segment: place as u32,
+                row,
+            }));
             self.unchecked_bytes += count * width;
             if self.hopeful.len() >= MOST_HOPEFUL {
                 self.settle()?;
@@ -173,44 +190,6 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             self.check()?;
         }
         Ok(())
-    }
-
-    /// Takes the first `count` rows. The rest are those that come next.
-    fn sift_block(&mut self, place: usize, rows: &[u32], count: usize) {
-        let segment = self.segments[place];
-        let (scales, dots) = (segment.scales(), &mut [0; BLOCK_ROWS][..count]);
-        // Scales lie sixteen to a cache line, so rows that follow one another need few prefetches.
-        let step = if count > 8 && rows[8].wrapping_sub(rows[0]) == 8 { 8 } else { 1 };
-        for &row in rows[..count].iter().step_by(step) {
-            tidemark_segment::prefetch(scales.as_ptr().wrapping_add(row as usize));
-        }
-        let coarse = segment.coarse.with_rows(&rows[..count], segment.width());
-        self.scorer.kernel.row_dots(&self.scorer.query, coarse, rows, dots);
-        let gate = self.gate();
-        let at_most = |dot: i32, scale: f32| self.scorer.at_most(dot, scale);
-        for (rows, dots) in rows.chunks(SIFT_ROWS).zip(dots.chunks(SIFT_ROWS)) {
-            // Most groups are consecutive rows with no hope among them, which SIMD tells in a few steps.
-            if let Ok(dots) = <&[i32; SIFT_ROWS]>::try_from(dots)
-                && let Some(scales) = consecutive(rows, scales)
-                && !(0..SIFT_ROWS)
-                    .fold(false, |any, row| any | (at_most(dots[row], scales[row].get()) >= gate))
-            {
-                continue;
-            }
-            for (&row, &coarse_dot) in rows.iter().zip(dots) {
-                let at_most = at_most(coarse_dot, scales[row as usize].get());
-                if at_most >= gate {
-                    self.hopeful.push(Hopeful {
-                        at_most,
-                        promise: f32::INFINITY,
-                        round: 0,
-                        coarse_dot,
-                        segment: place as u32,
-                        row,
-                    });
-                }
-            }
-        }
     }
 
     /// Tests the hopeful rows, best first, until the rest are below the gate.
@@ -298,11 +277,4 @@ impl<'a, C: DenseCollector> Sink<'a> for Scan<'a, C> {
     fn count_tests(&mut self) -> usize {
         std::mem::take(&mut self.tested)
     }
-}
-
-/// The scales of a group of rows, if they follow one another.
-fn consecutive<'a, T>(rows: &[u32], scales: &'a [T]) -> Option<&'a [T; SIFT_ROWS]> {
-    let rows: &[u32; SIFT_ROWS] = rows.try_into().ok()?;
-    let strays = (0..).zip(rows).fold(0, |strays, (step, row)| strays | (row.wrapping_sub(step) ^ rows[0]));
-    scales[rows[0] as usize..].first_chunk().filter(|_| strays == 0)
 }

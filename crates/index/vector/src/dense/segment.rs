@@ -75,6 +75,14 @@ impl DenseSegment {
         entry.checked_sub(self.rows()).map_or(entry, |second| self.owners.entry::<U32>(second as usize).get())
     }
 
+    /// Puts each entry's row in its place.
+    pub(super) fn entries_to_rows(&self, entries: &mut [u32]) {
+        // Mostly none is a second entry, which SIMD tells in a few steps.
+        if entries.iter().fold(0, |last, &entry| entry.max(last)) >= self.rows() {
+            entries.iter_mut().for_each(|entry| *entry = self.row_of(*entry));
+        }
+    }
+
     /// The second entry of each of these rows, if it has one.
     pub(super) fn second_entries(&self, rows: &[u32]) -> impl Iterator<Item = Option<u32>> {
         let mut ahead = rows.iter();

@@ -140,6 +140,18 @@ impl Blocks {
         self.ended = 0;
     }
 
+    /// One in so many of its runs and of its lists.
+    pub fn sample(&self, one_in: usize) -> Self {
+        let mut sample =
+            Self { runs: self.runs.iter().copied().step_by(one_in).collect(), ..Self::default() };
+        for &list in self.lists.iter().step_by(one_in) {
+            sample.rows.extend(self.listed(list));
+            sample.bars.extend(&self.bars[list.first as usize..][..list.count as usize]);
+            sample.end_list(list.segment);
+        }
+        sample
+    }
+
     /// Adds each row to its segment's list.
     pub fn deal(&self, by_segment: &mut [Vec<u32>]) {
         for &Block { segment, first, count, .. } in &self.runs {

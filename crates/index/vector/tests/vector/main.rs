@@ -1,6 +1,7 @@
 //! The vector indexes against plain float code and brute force.
 
 mod bulk_load;
+mod crowds;
 mod groups;
 mod lone_rows;
 mod partition;

@@ -234,6 +234,10 @@ impl Partition {
         table: Option<(&CellTable, Option<TagFilter>)>,
     ) -> Vec<(f32, u32)> {
         let table = table.map(|(table, filter)| TableView { table, step: u64::MAX, filter, locator: self });
+        self.search_by(search, table)
+    }
+
+    pub fn search_by(&self, search: Search<'_>, table: Option<TableView<'_>>) -> Vec<(f32, u32)> {
         let Search { query, probes, exact, candidates, .. } = search;
         let slots = SlotRange::of_partition(0, search.partitions);
         let mut top = Top { partition: self, search, best: Vec::new() };

@@ -12,11 +12,11 @@ use crate::{
 };
 
 /// One document in 50 passes every filter by its second tag.
-fn tags(document: u32) -> [u8; 2] {
+pub fn tags(document: u32) -> [u8; 2] {
     [(document % 200) as u8, if document % 50 == 7 { ANY_TAG } else { (document / 7 % 254) as u8 }]
 }
 
-fn train_cells(partition: &mut Partition, dims: usize) {
+pub fn train_cells(partition: &mut Partition, dims: usize) {
     let mut sample = Sample::new(dims);
     partition.sample(3000, &mut sample);
     let generation = Generation(1);

@@ -109,6 +109,16 @@ impl Boards {
         self.by_jury.iter().map(Board::lacking).sum()
     }
 
+    /// No row with less merit, found now by an entry of this round, becomes a leader. One that only ties with the last mostly doesn't.
+    pub fn steering(&self, round: u8) -> f32 {
+        let open = self.by_jury.iter().filter(|board| board.rounds.is_none() && board.followed > 0);
+        let least = open.map(|board| match board.leaders.get(board.followed - 1) {
+            Some(last) if last.rank() <= self.mark(last.merit, round).rank() => last.merit.next_up(),
+            _ => board.gate(),
+        });
+        least.fold(f32::INFINITY, f32::min)
+    }
+
     /// The mark of a row that is found now, by an entry of this round.
     pub fn mark(&self, merit: f32, round: u8) -> Mark {
         Mark { merit, round, home: self.home, until: NEVER }

@@ -7,9 +7,10 @@ use tidemark_segment::prefetch_all;
 
 use super::{Records, RowId, factor};
 use crate::{
+    Shortcuts,
     dense::merit::{Entrant, Promises, Source},
     kernel::Passed,
-    ranks::extend_passing,
+    ranks::{extend_passing, retain_passing},
 };
 
 /// Records are asked for this many at a time.
@@ -45,6 +46,8 @@ pub(super) struct Part<'a> {
     pub records: Records<'a>,
     pub bar: f32,
     pub round: u8,
+    /// The place of its cell in their batch.
+    pub cell: u16,
 }
 
 /// The parts that are being read. An entry that passes has its part in the place of a segment.
@@ -52,26 +55,24 @@ pub(super) struct Parts<'a> {
     pub all: Vec<Part<'a>>,
     /// The lead and round with which each row was last found in this pass. Both entries of most good rows pass.
     found: HashMap<RowId, (f32, u8), FixedState>,
+    /// How many entries have come as far as that.
+    pub found_rows: usize,
     locator: &'a dyn RowLocator,
 }
 
 impl<'a> Parts<'a> {
     pub fn new(locator: &'a dyn RowLocator) -> Self {
         let found = HashMap::with_capacity_and_hasher(USUAL_ROWS, FixedState::default());
-        Self { all: Vec::with_capacity(USUAL_PARTS), found, locator }
+        Self { all: Vec::with_capacity(USUAL_PARTS), found, found_rows: 0, locator }
     }
 
     pub fn begin_pass(&mut self) {
         self.found.clear();
     }
 
-    pub fn drop_sealed(&self, passed: &mut Vec<Passed>) {
-        if self.locator.knows_sealed() {
-            let judge = |own: &Passed| (*own, !self.locator.is_sealed(self.part(own).records.id(own.entry)));
-            let mut kept = Vec::new();
-            extend_passing(&mut kept, passed.iter().map(judge));
-            passed.clone_from(&kept);
-        }
+    #[inline(always)]
+    fn is_sealed(&self, own: &Passed) -> bool {
+        self.locator.is_sealed(self.part(own).records.id(own.entry))
     }
 
     #[inline(always)]
@@ -100,7 +101,13 @@ impl Source for Parts<'_> {
         self.locator.has_bounds()
     }
 
-    fn bound(&mut self, passed: &[Passed], gate: f32, promises: &Promises, bounded: &mut Vec<(f32, Passed)>) {
+    fn bound(
+        &mut self,
+        passed: &[Passed],
+        (gate, collector): (f32, &impl Shortcuts),
+        promises: &Promises,
+        bounded: &mut Vec<(f32, Passed)>,
+    ) {
         let mut documents = Vec::with_capacity(passed.len());
         for some in passed.chunks(BURST) {
             self.ask_for_records(some);
@@ -112,6 +119,11 @@ impl Source for Parts<'_> {
             bounded,
             bounds.iter().zip(passed).map(|(&bound, &own)| ((bound, own), bound >= gate)),
         );
+        collector
+            .drop_unreported(bounded, |(bound, own)| (self.part(own).records.document(own.entry), *bound));
+        if self.locator.knows_sealed() {
+            retain_passing(bounded, |(_, own)| !self.is_sealed(own));
+        }
         for (bound, own) in bounded {
             let promise = promises.promise(self.lead(own, promises));
             // Otherwise the row's merit will be its score, so its other entry has nothing to add.
@@ -130,6 +142,10 @@ impl Source for Parts<'_> {
             self.ask_for_records(some);
             extend_passing(&mut all, some.iter().map(read));
         }
+        if !self.has_bounds() && self.locator.knows_sealed() {
+            retain_passing(&mut all, |&(id, ..)| !self.locator.is_sealed(id));
+        }
+        self.found_rows += all.len();
         // A row's earlier entry mostly leaves the later nothing to add.
         all.sort_by_key(|&(.., round)| round);
         all.retain(|&(id, lead, round)| {

@@ -3,8 +3,11 @@
 //! Each step is dearer than the last, and is for far fewer rows: the coarse plane, the fine plane, and the collector's tests.
 //! The best go first, so that the gate rises after the fewest steps. No order changes the outcome.
 
+mod blocks;
+
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
+use blocks::Crowd;
 use fixedbitset::FixedBitSet;
 use foldhash::fast::FixedState;
 use tidemark_segment::{Scored, Stopped, prefetch_all};
@@ -17,12 +20,11 @@ use super::{
 };
 use crate::{
     dense::{
-        DenseCollector, DenseSearch, DenseSegment, Hopeful,
-        finder::Sink,
+        DenseCollector, DenseSearch, DenseSegment, Hopeful, Shortcuts,
         scan::{ALL_SCORES, MANY_INELIGIBLE, SETTLE_ROWS, Sketches},
         scorer::Scorer,
     },
-    kernel::{Blocks, Passed},
+    kernel::Passed,
     ranks::{extend_passing, near_rank, retain_passing},
 };
 
@@ -59,11 +61,11 @@ pub trait Source {
         false
     }
 
-    /// If so: adds the entries whose rows may reach the gate, each with the most merit that it may give.
+    /// If so: adds the entries whose rows may reach the gate and matter to the collector, each with the most merit that it may give.
     fn bound(
         &mut self,
         _passed: &[Passed],
-        _gate: f32,
+        _limits: (f32, &impl Shortcuts),
         _promises: &Promises,
         _bounded: &mut Vec<(f32, Passed)>,
     ) {
@@ -141,6 +143,7 @@ pub struct Contest<'a, C> {
     passed: Vec<Passed>,
     entrants: Vec<Entrant>,
     hopeful: Vec<Hopeful>,
+    crowd: Crowd,
 }
 
 impl<'a, C: DenseCollector> Contest<'a, C> {
@@ -167,6 +170,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             passed: Vec::new(),
             entrants: Vec::with_capacity(MOST_PASSED),
             hopeful: Vec::with_capacity(USUAL_ROWS),
+            crowd: Crowd::default(),
         }
     }
 
@@ -260,7 +264,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             return self.settle();
         }
         let mut bounded = Vec::new();
-        source.bound(passed, self.gate(), &self.promises, &mut bounded);
+        source.bound(passed, (self.gate(), self.collector), &self.promises, &mut bounded);
         let mut batch = SETTLE_ROWS.max(self.boards.lacking() * 2);
         while !bounded.is_empty() {
             let first = if 2 * bounded.len() > 3 * batch { bounded.len() - batch } else { 0 };
@@ -411,41 +415,5 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             self.outcomes.0 += 1;
             board.raise(earlier, mark, self.boards.round);
         }
-    }
-}
-
-impl<'a, C: DenseCollector> Sink<'a> for Contest<'a, C> {
-    fn collector(&mut self) -> &mut (impl DenseCollector + 'a) {
-        self.collector
-    }
-
-    fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
-        if self.has_sketches {
-            let least = self.least_lead();
-            let query = &self.promises.query;
-            let sketches =
-                self.sketches.get_or_insert_with(|| Sketches::new(self.segments, query.is_of_signs));
-            sketches.screen(query, least, blocks, &mut self.passed);
-        } else {
-            let pass = |segment| move |entry| Passed::new(segment, entry, f32::INFINITY);
-            for run in &blocks.runs {
-                self.passed.extend((run.first..run.first + run.count).map(pass(run.segment)));
-            }
-            for &list in &blocks.lists {
-                self.passed.extend(blocks.listed(list).iter().copied().map(pass(list.segment)));
-            }
-        }
-        if self.passed.len() >= MOST_PASSED {
-            self.finish()?;
-        }
-        self.collector.check()
-    }
-
-    fn lacks_rows(&self) -> bool {
-        self.boards.lacking() > 0
-    }
-
-    fn count_tests(&mut self) -> usize {
-        std::mem::take(&mut self.uncounted_tests)
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Each step misses the cache, so it is taken for many cells before the next is taken for any.
 
+mod crowds;
+
 use std::ops::Range;
 
 use tidemark_segment::{Stopped, prefetch, prefetch_all};
@@ -30,8 +32,10 @@ use crate::{
 const BATCH_CELLS: usize = 96;
 /// Entries that have passed wait until there are this many, or the round ends.
 const MOST_PASSED: usize = 512;
-/// A cell of which more entries pass has a crowd. The segments have a crowd's rows side by side, and know which are sealed.
-const CROWD: usize = 8192;
+/// A cell of more entries is likely to have a [crowd](crowds), and is read by itself once the others have made a gate.
+const LARGE_CELL: usize = 8192;
+/// The same as [`MOST_PASSED`], while there is no gate.
+const MOST_GUESSED: usize = 8192;
 /// The entries that reach a gate are seldom more than this many times the rows that make it.
 const PASSED_A_LEADER: f32 = 24.0;
 /// The processor follows a longer range of tags by itself.
@@ -80,10 +84,20 @@ pub struct Group<'c> {
     pub round: u8,
 }
 
+/// A cell, and the number of its group.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GroupedCell {
+    pub group: u16,
+    pub cell: u16,
+}
+
 #[derive(Clone, Copy)]
 struct Probed<'a> {
     cell: &'a Cell,
+    place: GroupedCell,
     tail_length: u32,
+    /// With the retired ones that the search reads.
+    entries: u32,
     bar: f32,
     round: u8,
 }
@@ -104,6 +118,12 @@ pub struct TableReader<'a> {
     factors: Vec<(&'a Factors, u32)>,
     weighed: Vec<Weighed>,
     passed: Vec<Passed>,
+    /// The place in its batch of the cell that is being listed.
+    listed_cell: u16,
+    /// The cells that are left to the segments.
+    crowded: Vec<GroupedCell>,
+    /// What an entry that passes has cost in the last crowd.
+    entry_cost: Option<usize>,
 }
 
 impl<'a> TableReader<'a> {
@@ -123,7 +143,10 @@ impl<'a> TableReader<'a> {
             columns: Vec::new(),
             factors: Vec::new(),
             weighed: Vec::new(),
-            passed: Vec::with_capacity(CROWD / 2),
+            passed: Vec::with_capacity(MOST_GUESSED / 2),
+            listed_cell: 0,
+            crowded: Vec::new(),
+            entry_cost: None,
         }
     }
 
@@ -131,7 +154,7 @@ impl<'a> TableReader<'a> {
         self.parts.begin_pass();
     }
 
-    /// Enters the strays. Returns false, having entered none, if they are a crowd.
+    /// Enters the strays. Returns false, having entered only some, if they are a crowd.
     pub fn strays(
         &mut self,
         bar: f32,
@@ -142,50 +165,38 @@ impl<'a> TableReader<'a> {
         Ok(self.cells(Place::STRAY.generation(), groups, contest)?.is_empty())
     }
 
-    /// Enters the entries of some groups of cells. Returns the cells that it has left out for their crowds, each with the number of
-    /// its group.
+    /// Enters the entries of some groups of cells. Returns, in order, the cells that it has not finished for their crowds.
     pub fn cells<'c>(
         &mut self,
         generation: Generation,
         groups: impl Iterator<Item = Group<'c>> + Clone,
         contest: &mut Contest<'_, impl DenseCollector>,
-    ) -> Result<Vec<(u16, usize)>, Stopped> {
+    ) -> Result<Vec<GroupedCell>, Stopped> {
         let Some(shelf) = self.table.shelf(generation) else { return Ok(Vec::new()) };
         let mut later = groups.clone().flat_map(|group| group.cells);
         let (mut usual, mut large) = (Vec::with_capacity(later.clone().count()), Vec::new());
         later.by_ref().take(BATCH_CELLS / 2).for_each(|&cell| ask_for(shelf, cell));
-        for (group, Group { cells, bar, round }) in groups.enumerate() {
+        for (group, Group { cells, bar, round }) in (0..).zip(groups) {
             for &number in cells {
                 later.next().inspect(|&&cell| ask_for(shelf, cell));
                 let Some(cell) = shelf.cell(number) else { continue };
-                let probed =
-                    Probed { cell, tail_length: shelf.tail_lengths[usize::from(number)], bar, round };
-                if self.may_be_crowded(probed) {
-                    large.push((probed, (number, group)));
-                } else {
-                    usual.push(probed);
-                }
+                let tail_length = shelf.tail_lengths[usize::from(number)];
+                let (place, entries) = (GroupedCell { group, cell: number }, self.entries(cell, tail_length));
+                let own = if entries > LARGE_CELL { &mut large } else { &mut usual };
+                own.push(Probed { cell, place, tail_length, entries: entries as u32, bar, round });
             }
         }
         if contest.lacking() > 0 {
             self.read_by_guesses(&usual, contest)?;
         } else {
-            for batch in usual.chunks(BATCH_CELLS) {
-                self.read(batch, contest.least_lead(), &contest.promises, usize::MAX);
-                self.enter_if_over(MOST_PASSED, contest)?;
-            }
+            usual
+                .chunks(BATCH_CELLS)
+                .try_for_each(|batch| self.read_warily(batch, f32::INFINITY, contest))?;
         }
         self.enter(contest)?;
-        let mut crowded = Vec::new();
-        for (probed, place) in large {
-            self.read(&[probed], contest.least_lead(), &contest.promises, CROWD);
-            if self.passed.len() > CROWD {
-                self.passed.clear();
-                crowded.push(place);
-            }
-            self.enter(contest)?;
-        }
-        Ok(crowded)
+        large.into_iter().try_for_each(|probed| self.read_large(probed, contest))?;
+        self.crowded.sort_unstable();
+        Ok(std::mem::take(&mut self.crowded))
     }
 
     /// Until there is a gate, every entry would pass. So each batch is screened by a guess from the entries before it, and all
@@ -204,16 +215,14 @@ impl<'a> TableReader<'a> {
             let rank = wanted * (start as f32 / cells.len() as f32).sqrt();
             let guess = near_rank(&self.passed, rank as usize, |own| own.lead).max(contest.least_lead());
             self.read(batch, guess, &contest.promises, usize::MAX);
-            self.enter_if_over(CROWD, contest)?;
+            self.enter_if_over(MOST_GUESSED, contest)?;
             guesses.push((batch, guess));
             start += batch.len();
         }
         self.enter(contest)?;
         for (batch, guess) in guesses {
             if contest.least_lead() < guess {
-                self.read(batch, contest.least_lead(), &contest.promises, usize::MAX);
-                self.passed.retain(|own| own.lead < guess);
-                contest.collector.check()?;
+                self.read_warily(batch, guess, contest)?;
                 self.enter(contest)?;
             }
         }
@@ -221,10 +230,10 @@ impl<'a> TableReader<'a> {
     }
 
     #[inline(always)]
-    fn may_be_crowded(&self, Probed { cell, tail_length, .. }: Probed<'_>) -> bool {
+    fn entries(&self, cell: &Cell, tail_length: u32) -> usize {
         let retired = || self.retired(cell).map(|(_, count)| count).sum::<usize>();
         let retired = if cell.retired_at > self.step { retired() } else { 0 };
-        cell.sorted.count() + tail_length as usize + retired > CROWD
+        cell.sorted.count() + tail_length as usize + retired
     }
 
     fn retired<'c>(&self, cell: &'c Cell) -> impl Iterator<Item = (&'c Tail, usize)> + use<'c> {
@@ -243,7 +252,6 @@ impl<'a> TableReader<'a> {
     }
 
     fn enter(&mut self, contest: &mut Contest<'_, impl DenseCollector>) -> Result<(), Stopped> {
-        self.parts.drop_sealed(&mut self.passed);
         contest.enter(&mut self.passed, &mut self.parts)?;
         self.parts.all.clear();
         self.sketches.clear();
@@ -286,13 +294,14 @@ impl<'a> TableReader<'a> {
         }
     }
 
-    /// Adds the batch's entries that pass to `passed`. It may give up once those are more than `most`.
-    fn read(&mut self, batch: &[Probed<'a>], least: f32, promises: &Promises, most: usize) {
+    /// Adds the batch's entries that pass to `passed`. It may give up once those are more than `most`, and then returns false.
+    fn read(&mut self, batch: &[Probed<'a>], least: f32, promises: &Promises, most: usize) -> bool {
         self.ask_for_heads(batch);
         self.kernel.run(
             #[inline(always)]
             || {
-                for probed @ &Probed { cell, tail_length, .. } in batch {
+                for (place, probed @ &Probed { cell, tail_length, .. }) in (0..).zip(batch) {
+                    self.listed_cell = place;
                     self.list_sorted(probed, promises, least);
                     self.list_tail(&cell.tail, tail_length as usize, probed);
                     if cell.retired_at > self.step {
@@ -306,12 +315,12 @@ impl<'a> TableReader<'a> {
         self.ask_for_sketches();
         self.kernel.screen(&promises.query, least, (&self.sketches, &self.blocks), &mut self.passed);
         self.blocks.clear();
-        self.weigh_columns(promises, most);
+        self.weigh_columns(promises, most)
     }
 
     #[inline(always)]
     fn add_part(&mut self, sketches: &'a [u8], records: Records<'a>, probed: &Probed<'_>) -> u32 {
-        self.parts.all.push(Part { records, bar: probed.bar, round: probed.round });
+        self.parts.all.push(Part { records, bar: probed.bar, round: probed.round, cell: self.listed_cell });
         self.sketches.push(sketches);
         self.sketches.len() as u32 - 1
     }
@@ -406,11 +415,12 @@ impl<'a> TableReader<'a> {
 
     /// Gives each entry that reaches its group's limit the most lead that the group's factors allow. Its own factor is in its record,
     /// which most entries are dropped too soon to need.
-    fn weigh_columns(&mut self, promises: &Promises, most: usize) {
-        let Some(query) = &promises.columns else { return };
+    fn weigh_columns(&mut self, promises: &Promises, most: usize) -> bool {
+        let Some(query) = &promises.columns else { return true };
         let offset = promises.columns_offset();
-        for blocks in self.columns.chunks((most / BLOCK_ENTRIES + BLOCK_ROWS).min(self.columns.len().max(1)))
-        {
+        // The greatest factors come last, and have the best rows.
+        let mut rest = self.columns.rchunks(if most == usize::MAX { most } else { BLOCK_ROWS });
+        for blocks in rest.by_ref() {
             self.weighed.clear();
             self.kernel.weigh_columns(query, blocks, &mut self.weighed);
             self.passed.extend(self.weighed.iter().map(|&Weighed { part: block, entry, gains }| {
@@ -424,8 +434,10 @@ impl<'a> TableReader<'a> {
                 break;
             }
         }
+        let is_whole = rest.len() == 0;
         self.columns.clear();
         self.factors.clear();
+        is_whole
     }
 }
 
