@@ -18,8 +18,8 @@ use super::{changes::read_words, stems::Stems};
 use crate::{
     KeywordSegment, Probe, Stop,
     bound::count_root,
-    content,
-    head::{first_bytes, length_of},
+    content::{self, Coded, code_book::BOOK},
+    head::{first_bytes, head_of, length_of},
     segment::WordHash,
     word_key::WordKey,
 };
@@ -28,11 +28,13 @@ use crate::{
 const REMEMBERED_TERMS: usize = 3584;
 /// Up to so many rows are sought in a word's postings one by one, which is quicker than a pass over those.
 const FEW_ROWS: usize = 64;
+/// Their texts are read together.
+const ROWS_AT_ONCE: usize = 1024;
 
 // Costs are in postings passed, of about a nanosecond each.
 const SEEKING_COST: usize = 32;
 const ROOT_COST: u32 = 512;
-const WORD_OF_A_TEXT_COST: u64 = 128;
+const WORD_OF_A_TEXT_COST: u64 = 64;
 /// A cheaper term is not worth a slot.
 const LEAST_REMEMBERED_COST: u32 = 32;
 /// Other searches wait while it is spent.
@@ -57,12 +59,14 @@ struct Count {
     documents: u32,
     cost: u32,
     /// How often it has been asked for lately.
-    uses: u32,
+    uses: u16,
+    /// The row that [`Known::add`] last counted for it, numbered from 1.
+    last_row: u16,
 }
 
 impl Count {
     fn new(documents: u32, cost: u32) -> Self {
-        Self { documents, cost, uses: 1 }
+        Self { documents, cost, uses: 1, last_row: 0 }
     }
 }
 
@@ -106,26 +110,42 @@ impl Known {
 
     /// Counts each row as so many more documents of each known term that its text has.
     fn add(&mut self, segment: &KeywordSegment, rows: &[u32], documents: i32) {
-        let (mut keys, mut heads, mut found, mut copies) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let rows = Vec::from_iter(rows.iter().map(|&row| (segment, row)));
+        let (mut keys, mut heads, mut copies) = (Vec::new(), Vec::new(), Vec::new());
+        let (rows, mut codes) = (Vec::from_iter(rows.iter().map(|&row| (segment, row))), Vec::new());
         let root_lengths = Vec::from_iter((0..16).filter(|length| self.root_lengths >> length & 1 == 1));
-        for packed in KeywordSegment::packed_texts(&rows, &mut copies) {
-            let text = content::decompress(packed).unwrap_or_else(|_| undecodable("text"));
-            read_words(Words::new(&text), &mut keys, &mut heads);
+        self.terms.values_mut().for_each(|count| count.last_row = 0);
+        for (row, packed) in (1..).zip(KeywordSegment::packed_texts(&rows, &mut copies)) {
+            read_text(packed, &mut codes, &mut keys, &mut heads);
             let roots = heads.drain(..).flat_map(|head| {
                 let lengths = root_lengths.iter().take_while(move |&&length| length <= length_of(head));
                 lengths.map(move |&length| (WordKey::of_head(first_bytes(head, length)), true))
             });
             let terms = keys.drain(..).map(|key| (key, false)).chain(roots);
-            found.extend(terms.filter(|key| self.terms.contains_key(key)));
-            found.sort_unstable_by_key(|key| key.0.bits() << 1 | u128::from(key.1));
-            found.dedup();
-            for key in found.drain(..) {
-                let count = self.terms.get_mut(&key).expect("it was found");
-                count.documents = count.documents.wrapping_add_signed(documents);
+            for key in terms {
+                if let Some(count) = self.terms.get_mut(&key).filter(|count| count.last_row != row) {
+                    (count.documents, count.last_row) = (count.documents.wrapping_add_signed(documents), row);
+                }
             }
         }
     }
+}
+
+/// Adds the keys and heads of a text's words to the two lists, some perhaps twice.
+fn read_text(packed: &[u8], codes: &mut Vec<u16>, keys: &mut Vec<WordKey>, heads: &mut Vec<u128>) {
+    let Some(coded) = Coded::of_rules_in_force(packed) else {
+        let text = content::decompress(packed).unwrap_or_else(|_| undecodable("text"));
+        return read_words(Words::new(&text), keys, heads);
+    };
+    let (book, mut literals, mut folded) = (&*BOOK, coded.literals(), Vec::new());
+    while let Some(word) = literals.next_word(&mut folded) {
+        keys.push(WordKey::of(word.as_bytes()));
+        heads.push(head_of(word.as_bytes()));
+    }
+    coded.read_codes(codes);
+    codes.sort_unstable();
+    codes.dedup();
+    let words = codes.iter().filter_map(|&code| book.word(code));
+    heads.extend(words.inspect(|&head| keys.push(WordKey::of_head(head))));
 }
 
 impl Subset {
@@ -148,7 +168,8 @@ impl Subset {
             let mut known = self.inherited((gained + lost) * WORD_OF_A_TEXT_COST).unwrap_or_default();
             if !known.terms.is_empty() {
                 for (rows, documents) in changed.iter().zip([1, -1]) {
-                    known.add(segment, &Vec::from_iter(rows.ones().map(|row| row as u32)), documents);
+                    let rows = Vec::from_iter(rows.ones().map(|row| row as u32));
+                    rows.chunks(ROWS_AT_ONCE).for_each(|rows| known.add(segment, rows, documents));
                 }
             }
             ((self.length + gained).saturating_sub(lost), known)

@@ -162,7 +162,13 @@ fn a_subset_whose_rows_come_and_go_stays_exact_and_seldom_counts_a_term_again() 
     let random = &mut StdRng::seed_from_u64(3);
     let text = |number: usize| {
         let odd = ["Incontrovertibly incontrovertible", "Peña's U. S. C.", "überall Übermaß", "the court"];
-        random_text(random, 40, 6) + odd[number % 4]
+        // It gets no codes.
+        let foreign = if number.is_multiple_of(3) {
+            " совершенно другой язык".repeat(2)
+        } else {
+            String::new()
+        };
+        random_text(random, 40, 6) + odd[number % 4] + &foreign
     };
     let texts = Vec::from_iter((0..8000).map(text));
     let (parts, exact) = (one_segment(&texts), Exact::new(&texts));
