@@ -188,14 +188,14 @@ async fn parked_threads_give_up_their_free_memory_only_when_they_are_many() {
         drop(batch);
         until(|| Arc::strong_count(&reports) == 1).await;
         let (later, mut released) = (Batch::default(), 0);
-        for _ in 0..300 {
+        for _ in 0..100 {
             let job = |_: Stop<'_>| HAS_RELEASED.replace(false);
             env.schedule_all(&later, Kind::Lookup, far_off(), [(0, Stake::CLUSTER, job)]);
             later.ended().await;
             released += usize::from(later.take()[0].1 == Ok(true));
             sleep(Duration::from_millis(1)).await;
         }
-        assert!(released <= 2 * jobs, "{released}");
+        assert!(released <= jobs, "{released}");
     }
 }
 
