@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use fixedbitset::Block;
+use fixedbitset::{Block, FixedBitSet};
 use tidemark_segment::{Scored, Stopped};
 
 use super::{
@@ -28,6 +28,15 @@ const MOST_ROWS: usize = 2048;
 const MOST_QUADS: usize = 16;
 /// Rows that are offered between two looks at the threshold.
 const OFFERED_AT_ONCE: usize = 256;
+
+/// What a search knows of one segment's crowds.
+#[derive(Default)]
+pub(super) struct Crowded {
+    /// Their rows that have been offered, which are too many for [`Plan::offered`]. It is empty until there is one.
+    offered: FixedBitSet,
+    /// The best rows of one did not lift the threshold: they are sealed, or another index lacks them.
+    is_vain: bool,
+}
 
 /// Some of a quad's rows.
 struct Quad {
@@ -160,6 +169,10 @@ impl Run<'_> {
         plan: &mut Plan<'_>,
         finalists: &mut Vec<u32>,
     ) -> Result<(), Stopped> {
+        let is_second_search = plan.guess > f32::NEG_INFINITY;
+        if is_second_search && !plan.crowded.offered.is_empty() {
+            finalists.retain(|&row| !plan.crowded.offered.contains(row as usize));
+        }
         if finalists.len() < LEAST_ROWS || plan.groups.is_some() || self.threshold() == 0.0 {
             return Ok(());
         }
@@ -206,19 +219,18 @@ impl Run<'_> {
         mut scores: Vec<f32>,
     ) -> Result<(), Stopped> {
         let places = self.ranking.places();
-        let (mut turn, mut last) =
-            (self.guess.rows_to_rise().map_or(places, |it| it.min(places)).max(1), 0.0);
+        let mut turn = self.guess.rows_to_rise().map_or(places, |it| it.min(places)).max(1);
         loop {
             let threshold = self.threshold();
-            let above = scores.iter().filter(|&&score| score > threshold).count();
-            if above / 2 <= turn || threshold <= last {
+            if plan.crowded.is_vain || scores.iter().filter(|&&score| score > threshold).count() / 2 <= turn {
                 return self.offer_from(plan, rows, &mut scores, 0.0);
             }
             // Scores are not negative, so they order as their bits do.
             let mut bits = Vec::from_iter(scores.iter().map(|score| score.to_bits()));
             let least = *bits.select_nth_unstable(scores.len() - turn).1;
             self.offer_from(plan, rows, &mut scores, f32::from_bits(least))?;
-            (turn, last) = (4 * turn, threshold);
+            plan.crowded.is_vain = turn >= places && self.threshold() == threshold;
+            turn *= 4;
         }
     }
 
@@ -237,14 +249,18 @@ impl Run<'_> {
             if !scores.iter().fold(false, |any, &score| any | (score >= least)) {
                 continue;
             }
-            let known = &plan.offered[..plan.offered_before];
             for (&row, &score) in rows.iter().zip(&*scores) {
                 offers[count % OFFERED_AT_ONCE] = Scored { row, score };
-                count +=
-                    usize::from((score >= least) & (known.is_empty() || known.binary_search(&row).is_err()));
+                count += usize::from(score >= least);
             }
             scores.iter_mut().for_each(|score| *score = if *score >= least { 0.0 } else { *score });
-            plan.offered.extend(offers[..count].iter().map(|scored| scored.row));
+            let known = &plan.offered[..plan.offered_before];
+            for at in 0..if known.is_empty() { 0 } else { std::mem::take(&mut count) } {
+                offers[count] = offers[at];
+                count += usize::from(known.binary_search(&offers[at].row).is_err());
+            }
+            plan.crowded.offered.grow(plan.lengths.rows() as usize);
+            offers[..count].iter().for_each(|own| plan.crowded.offered.insert(own.row as usize));
             self.ranking.offer(plan.place, &offers[..count]);
             self.guess.note_offers(count, self.ranking);
             self.spend(64 * count)?;

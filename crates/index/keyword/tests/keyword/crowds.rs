@@ -6,9 +6,8 @@ use tidemark_text::{Query, Syntax};
 
 use crate::support::*;
 
-/// A search with no limit never has a threshold, so it scores no crowd.
-#[test]
-fn near_copies_get_the_scores_that_they_get_one_by_one() {
+/// Four texts in ten are near copies of three originals. A search with no limit never has a threshold, so it scores no crowd.
+fn compare_with_one_by_one(are_copies_visible: bool, queries: usize) {
     let random = &mut StdRng::seed_from_u64(1);
     // A word of the second has a tf past a byte, and so has a root in the third.
     let originals = [
@@ -21,10 +20,14 @@ fn near_copies_get_the_scores_that_they_get_one_by_one() {
         3 => format!("{}{}", originals[1 + number / 10 % 2], random_text(random, 3000, 2)),
         _ => random_text(random, 3000, 10 + number % 60),
     }));
-    let visible = random_flags(random, texts.len(), 0.9);
-    let layouts = [one_segment(&texts), random_layout(random, &texts, &visible)];
+    let is_visible = |number: usize| random.random_bool(0.9) && (are_copies_visible || number % 10 > 3);
+    let visible = Vec::from_iter((0..texts.len()).map(is_visible));
+    let growing = [0..500, 500..3000, 3000..texts.len()].map(|own| Part::build(&texts, &Vec::from_iter(own)));
+    let layouts = [one_segment(&texts), growing.into()];
     let searchers = layouts.each_ref().map(|parts| Searcher::new(parts, &visible));
-    for number in 0..60 {
+    let (shown, all_texts) = (vec![true; texts.len()], &layouts[0]);
+    let counter = Searcher::new(all_texts, &shown);
+    for number in 0..queries {
         let words = Vec::from_iter(originals[number % 3].split_whitespace());
         let mut text = words[words.len() - random.random_range(2..14)..].join(" ");
         text += [" w2!", " w700 w1500", " w29!", ""][number % 4];
@@ -32,7 +35,7 @@ fn near_copies_get_the_scores_that_they_get_one_by_one() {
             text += &format!(" \"{} {}\"", words[0], words[1]);
         }
         let query = Query::parse(&text, Syntax::Legal).unwrap();
-        let statistics = searchers[0].statistics(&query);
+        let statistics = counter.statistics(&query);
         let passes = (number % 2 == 0).then(|| random_flags(random, texts.len(), 0.4));
         let all =
             searchers[0].best_with(Instructions::best(), &query, &statistics, passes.as_deref(), usize::MAX);
@@ -43,4 +46,15 @@ fn near_copies_get_the_scores_that_they_get_one_by_one() {
             }
         }
     }
+}
+
+#[test]
+fn near_copies_get_the_scores_that_they_get_one_by_one() {
+    compare_with_one_by_one(true, 60);
+}
+
+/// Their words make the opening guess too high, so their segments are searched again.
+#[test]
+fn near_copies_that_are_turned_down_are_offered_only_once() {
+    compare_with_one_by_one(false, 24);
 }
