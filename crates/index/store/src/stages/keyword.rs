@@ -7,10 +7,12 @@ use tidemark_core::DocKey;
 use tidemark_keyword::{Matches, Ranking, Source};
 use tidemark_requests::KeywordStage;
 use tidemark_segment::{Collector, Scored, Stopped};
+use tidemark_vector::retain_passing;
 
 use super::{
     best::{Best, Ranked},
     conditions::SegmentFilters,
+    unreported::drop_unreported,
 };
 use crate::{
     Store,
@@ -23,9 +25,9 @@ use crate::{
 const BATCH: usize = 32;
 /// So many rows that come together are thinned before any is judged.
 const LEAST_THINNED: usize = 16;
-/// Ties are settled by their rows' own keys if they are at least one row in this many. Where memory is short, those keys are
+/// Ties are settled by their rows' own keys if the rows that come together are one in this many. Where memory is short, those keys are
 /// on the disk, and a page of them must then serve several ties.
-const TIED_ONE_IN: usize = 64;
+const CLOSE_ONE_IN: usize = 64;
 
 thread_local! {
     static JUDGED: Cell<u64> = const { Cell::new(0) };
@@ -101,21 +103,6 @@ pub(super) struct KeywordCollector<'c, 'a> {
 }
 
 impl KeywordCollector<'_, '_> {
-    /// Drops rows that tie with `last` and have later keys, if they are many and close together. Of 100,000 copies, about
-    /// 800 are then left to be judged.
-    fn drop_later_ties(&self, segment: usize, rows: &mut Vec<Scored>, last: &Ranked) {
-        let ties = rows.iter().filter(|own| own.score == last.score).count();
-        if ties < LEAST_THINNED / 2
-            || rows[0].row.abs_diff(rows[rows.len() - 1].row) as usize > TIED_ONE_IN * ties
-        {
-            return;
-        }
-        let (catalog, number) =
-            (&self.pass.segments[segment].catalog, |key: DocKey| u128::from_be_bytes(key.0));
-        let last_key = number(last.document.key);
-        rows.retain(|own| own.score != last.score || number(catalog.key(own.row)) <= last_key);
-    }
-
     fn judge_all(&mut self, segment: usize, rows: &[Scored]) {
         for batch in rows.chunks(BATCH) {
             let threshold = self.best.threshold();
@@ -140,7 +127,15 @@ impl KeywordCollector<'_, '_> {
                     continue;
                 }
                 match self.pass.judge(ordinal) {
-                    Verdict::Taken(document) => self.best.keep(document, score),
+                    Verdict::Taken(document) => {
+                        // Any search meets a few such documents, and only a crowd is worth noting.
+                        if !document.is_eligible()
+                            && self.best.last_left_out(document.born.map(Option::is_none)).is_some()
+                        {
+                            self.pass.reader.documents.table.note_if_lacking(ordinal);
+                        }
+                        self.best.keep(document, score);
+                    }
                     Verdict::Sealed => self.pass.note_sealed(segment, row),
                     Verdict::Passed => {}
                 }
@@ -182,9 +177,23 @@ impl Ranking for KeywordCollector<'_, '_> {
         self.pass.rows_to_skip(source)
     }
 
+    /// Of 100,000 copies, whether they tie or another index lacks them, this leaves about 800 to be judged.
     fn thin(&self, source: usize, rows: &mut Vec<Scored>) {
-        if let Some(last) = self.best.last_wanted() {
-            self.drop_later_ties(source, rows, &last);
+        let (Some(first), Some(last)) = (rows.first(), rows.last()) else { return };
+        let segment = &self.pass.segments[source];
+        let are_close =
+            rows.len() >= LEAST_THINNED && first.row.abs_diff(last.row) as usize <= CLOSE_ONE_IN * rows.len();
+        let number = |key: DocKey| u128::from_be_bytes(key.0);
+        let comes_after = |own: &Scored, other: &Ranked| {
+            own.score < other.score
+                || own.score == other.score
+                    && are_close
+                    && number(segment.catalog.key(own.row)) > number(other.document.key)
+        };
+        let has_ties = |last: &Ranked| rows.iter().fold(false, |any, own| any | (own.score == last.score));
+        if let Some(last) = self.best.last_wanted().filter(|last| are_close && has_ties(last)) {
+            retain_passing(rows, |own| !comes_after(own, &last));
         }
+        drop_unreported(rows, (self.pass, self.best), |own| segment.ordinal(own.row), comes_after);
     }
 }

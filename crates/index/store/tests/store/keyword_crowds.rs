@@ -1,6 +1,6 @@
 //! The keyword stage judges few rows of a crowd, and lists the same documents.
 
-use tidemark_core::DocKey;
+use tidemark_core::{DocKey, Index};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::StageList;
 use tidemark_store::Store;
@@ -48,5 +48,29 @@ fn ties_are_settled_by_key_before_their_rows_are_judged() {
         let (list, judged) = search(&store, &history, text, depth);
         assert_eq!(keys(&list), first_keys_of_crowd(), "{text}");
         assert!(judged < 2000, "{text}: {judged}");
+    }
+}
+
+#[test]
+fn a_crowd_that_another_index_lacks_is_judged_only_once() {
+    for (text, lacking) in itertools::iproduct!(TEXTS, [Index::Dense, Index::Token]) {
+        let (store, mut history) = with_others();
+        // Every tenth scores less than the others, and more than most of the 300.
+        let member =
+            |document| put(document, if document % 10 == 0 { "writ of error so" } else { "writ of error" });
+        for index in Index::ALL.into_iter().filter(|&index| index != lacking) {
+            history.commit(index, CROWD.map(member));
+        }
+        history.feed(&store);
+        let [(first, _), (second, judged)] = [(); 2].map(|()| search(&store, &history, text, 100));
+        let best = Vec::from_iter(itertools::sorted(CROWD.filter(|it| it % 10 != 0).map(key)).take(100));
+        assert_eq!(keys(&first), Vec::from_iter((0..100).map(key)), "{text}");
+        assert_eq!(Vec::from_iter(first.left_out.iter().map(|it| it.key)), best, "{text}");
+        assert_eq!(first, second, "{text}");
+        assert!(judged < 2000, "{text}: {judged}");
+
+        history.commit(lacking, [member(29_999)]);
+        history.feed(&store);
+        assert_eq!(keys(&search(&store, &history, text, 100).0)[0], key(29_999), "{text}");
     }
 }
