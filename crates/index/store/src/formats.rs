@@ -167,7 +167,8 @@ impl IndexFormat for KeywordFormat {
     const COLD_SECTIONS: &[&str] = &["k.texts", "k.fields", "s.keys", "s.vcols", "s.vers", "s.ids"];
     const IDLE_SECTIONS: &[&str] = &["s.vcols", "s.vers", "s.revs"];
     const GROWTH: u64 = 7;
-    const VISIT_BYTES: u64 = 2000;
+    /// The sum of searching and merging is least near this: see `journal/merging-by-demand.md`.
+    const VISIT_BYTES: u64 = 8000;
 
     fn read(&self, row: u32) -> Content {
         Content::Keyword { text: self.text.text(row), fields: self.text.fields(row) }
