@@ -196,7 +196,7 @@ impl<'a> Handover<'a> {
             lacked
                 .facts
                 .extend(doubts.cloned().map(FilingFact::from).chain(settled.copied().map(FilingFact::from)));
-            if let Some(held) = own.held[index].filter(|held| *held > own.sealed) {
+            if let Some(held) = own.held[index].filter(|held| index == Index::Keyword || *held > own.sealed) {
                 let version = PutVersion { revision: held, stamp: own.stamps[index] };
                 if is_needed(index, version, peers) {
                     lacked.puts.push(stocked.key);

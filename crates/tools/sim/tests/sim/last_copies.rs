@@ -290,6 +290,29 @@ async fn an_index_gets_back_its_own_delete_though_another_index_has_the_same() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_text_that_only_another_index_has_sealed_is_handed_over_unless_an_erasure_has_come_between() {
+    for is_erased in [false, true] {
+        let secret = Secret(1001);
+        let story =
+            Story::after_recovery(Shape { partitions: 1, replicas: 3, ..Shape::default() }, async |client| {
+                write(client, Index::Keyword, secret.put(Index::Keyword)).await.unwrap();
+                write(client, Index::Dense, Op::delete(secret.id(), Revision(1))).await.unwrap();
+            })
+            .await;
+        if is_erased {
+            story.client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+            until_erasure_is(&story.client, ErasurePhase::Finished).await;
+        }
+        story.cluster.boot(&story.witness);
+        story.until_healthy().await;
+        let request = ReadRequest { ids: vec![secret.id()], ..ReadRequest::default() };
+        let held = story.client.read(Index::Keyword, request).await.unwrap().documents.remove(0);
+        assert_eq!((held.revision, held.text), (Some(Revision(1)).filter(|_| !is_erased), None));
+        assert_eq!(secret.ensure_gone(&story.cluster).is_ok(), is_erased);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_handover_brings_back_no_vectors_of_a_sealed_filing_that_was_erased_meanwhile() {
     hand_over_settled_vectors(Return::AfterErasure).await;
 }
