@@ -88,13 +88,29 @@ def test_a_search_has_the_cluster_check_a_commit_that_the_session_jumped_past(ur
         client.search("filing")
 
 
-@pytest.mark.parametrize("call", ["changes", "open_receipt", "hold"])
+@pytest.mark.parametrize("call", ["changes", "open_receipt", "hold", "holds", "missing"])
 def test_every_answer_that_shows_a_commit_advances_the_session(url, call):
     with Client(url) as writer, Client(url) as reader:
-        writer.write("keyword", [Put(call, 1, text="filing")])
+        put = writer.write("keyword", [Put(call, 1, text="filing")])
         page = writer.search("filing", receipt=True)
-        arguments = {"changes": [], "open_receipt": [page.receipt], "hold": ["a", timedelta(minutes=1)]}
-        answer = getattr(reader, call)(*arguments[call])
-        # A hold with no session is placed where every partition can serve, which may trail the writer.
-        shown = answer.at if call == "hold" else page.at
-        assert reader.session.keyword >= shown.keyword > 0
+        held = writer.hold("a", timedelta(minutes=1))
+        assert held.at.merge(page.at) == held.at
+        if call == "hold":
+            # With no session it is placed where every partition can serve, which may trail the writer.
+            shown = reader.hold("b", timedelta(minutes=1)).at
+            assert reader.session == shown and min(shown) > 0
+            return
+        if call == "open_receipt":
+            reader.open_receipt(page.receipt)
+            shown = page.at
+        elif call == "holds":
+            assert held.id in [hold.id for hold in reader.holds()]
+            shown = held.at
+        elif call == "changes":
+            reader.changes()
+            shown = Commits(keyword=page.at.keyword)
+        else:
+            while call not in reader.missing("dense"):
+                assert reader.session.keyword < put.commit
+            shown = Commits(keyword=put.commit)
+        assert reader.session.merge(shown) == reader.session

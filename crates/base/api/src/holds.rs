@@ -47,4 +47,7 @@ pub struct Hold {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HoldList {
     pub holds: Vec<Hold>,
+    /// A search with it is no older than any of them. Only from `GET /v1/holds`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
 }

@@ -84,6 +84,9 @@ pub struct DocumentResponse {
 pub struct MissingQuery {
     pub session: Option<Session>,
     pub cursor: Option<String>,
+    /// Also list the edits that a vector index lacks, as a search with `same_revision` counts them.
+    #[serde(default)]
+    pub same_revision: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -93,6 +96,9 @@ pub struct MissingResponse {
     /// The time that the index's waiver reaches, if it has one.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub waived_through: Option<Timestamp>,
+    /// A search with it is no older than this page.
+    #[serde(default)]
+    pub session: Session,
     pub cursor: Option<String>,
 }
 
@@ -125,6 +131,9 @@ pub struct ListRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ListResponse {
     pub documents: Vec<ListedDocument>,
+    /// A search with it is no older than this page.
+    #[serde(default)]
+    pub session: Session,
     /// Null after the last page.
     pub cursor: Option<String>,
 }

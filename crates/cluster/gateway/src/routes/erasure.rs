@@ -34,7 +34,7 @@ fn no_report(refusal: Refusal) -> ApiError {
 }
 
 fn listed(holds: Vec<Hold>) -> HoldList {
-    HoldList { holds: holds.into_iter().map(|hold| described((hold, None))).collect() }
+    HoldList { holds: holds.into_iter().map(|hold| described((hold, None))).collect(), session: None }
 }
 
 fn node((member, cleanness): (&Member, Option<Cleanness>)) -> ErasureNode {

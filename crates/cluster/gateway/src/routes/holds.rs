@@ -91,7 +91,11 @@ impl Gateway {
         // The bytes would show each change to a walled filing, and its size.
         let described =
             |(hold, bytes): (_, Option<_>)| described((hold, bytes.filter(|_| key.filter().is_none())));
-        numbering.outward(holds.map(|holds| HoldList { holds: holds.into_iter().map(described).collect() }))
+        let holds =
+            holds.map(|holds| HoldList { holds: holds.into_iter().map(described).collect(), session: None });
+        let HoldList { holds, .. } = numbering.outward(holds)?;
+        let newest = holds.iter().fold(Commits::default(), |newest, hold| newest.merge(hold.at));
+        Ok(HoldList { holds, session: Some(tidemark_api::Session(newest)) })
     }
 
     pub async fn release_hold(&self, key: &Key, id: &str) -> Result<(), ApiError> {

@@ -85,7 +85,8 @@ impl Gateway {
     ) -> Result<MissingResponse, ApiError> {
         let Services { cluster, views, .. } = self.services()?;
         let page = |reader| views.numbered(query, move |query| missing(reader, *cluster, index, query));
-        Ok(self.reading(caller, Reading::Index, page).await?.1)
+        let (at, page) = self.reading(caller, Reading::Index, page).await?;
+        Ok(MissingResponse { session: Session(at), ..page })
     }
 }
 
@@ -107,7 +108,8 @@ async fn missing(
 ) -> Result<(Commits, MissingResponse), ApiError> {
     let cursors = Cursors::new(reader.caller.cursor_realm(cluster), &("missing", index));
     let after = query.cursor.map(|cursor| cursors.read::<(Timestamp, DocKey)>(&cursor)).transpose()?;
-    let wanted = Wanted { session: query.session.unwrap_or_default().0, ..Wanted::within(READ_TIMEOUT) };
+    let (session, same_revision) = (query.session.unwrap_or_default().0, query.same_revision);
+    let wanted = Wanted { session, same_revision, ..Wanted::within(READ_TIMEOUT) };
     let pages = reader.pinned(&wanted, |pin| async move {
         let (view, gaps) = (pin.view().await?, pin.gaps_wanted());
         let (waiver, with_edits) = (gaps.waivers[index], Since(gaps.with_edits.0[index]));
@@ -125,7 +127,15 @@ async fn missing(
         since: document.since,
         waived: document.is_waived,
     });
-    Ok((at, MissingResponse { documents: documents.collect(), waived_through, cursor }))
+    Ok((
+        at,
+        MissingResponse {
+            documents: documents.collect(),
+            waived_through,
+            session: Session::default(),
+            cursor,
+        },
+    ))
 }
 
 async fn read(

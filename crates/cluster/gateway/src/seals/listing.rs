@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
+use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument, Session};
 use tidemark_core::{Commit, Commits, DocKey, Filter, Index};
 use tidemark_wire::shard::{Doubted, List, Listed};
 use tokio::time::Instant;
@@ -85,7 +85,10 @@ impl Gateway {
             // The cursor keeps the commit to wait for. A retry without one would wait for a later commit each time.
             Err(_) if is_first && services.lags_behind(least) => {
                 let cursor = Some(cursors.write(&(least, after)));
-                return Ok((Commits::default(), ListResponse { documents: Vec::new(), cursor }));
+                return Ok((
+                    Commits::default(),
+                    ListResponse { documents: Vec::new(), session: Session::default(), cursor },
+                ));
             }
             page => page?,
         };
@@ -94,7 +97,8 @@ impl Gateway {
         }
         let documents = found.into_iter().map(described).collect();
         let cursor = last.map(|_| cursors.write(&(least, last)));
-        Ok((services.views.numbering().outward(at), ListResponse { documents, cursor }))
+        let at = services.views.numbering().outward(at);
+        Ok((at, ListResponse { documents, session: Session(at), cursor }))
     }
 }
 

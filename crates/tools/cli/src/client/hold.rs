@@ -41,9 +41,9 @@ pub async fn run(args: Args) -> Result<()> {
                 .await?;
             args.format.print(&hold, |hold| describe(std::slice::from_ref(hold)))
         }
-        Command::List => {
-            args.format.print(&HoldList { holds: client.holds().await? }, |list| describe(&list.holds))
-        }
+        Command::List => args
+            .format
+            .print(&HoldList { holds: client.holds().await?, session: None }, |list| describe(&list.holds)),
         Command::End { id } => Ok(client.end_hold(&id).await?),
     }
 }
