@@ -1,7 +1,7 @@
 //! `POST /v1/indexes/keyword/changes`
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, PerIndex, Revision, Timestamp};
+use tidemark_core::{Commit, Index, PerIndex, Revision, Timestamp};
 use utoipa::ToSchema;
 
 use crate::{ByIndex, Session};
@@ -43,4 +43,9 @@ pub struct ChangedDocument {
     /// Null for an index that shows none.
     #[schema(value_type = ByIndex<Option<u64>>)]
     pub revisions: PerIndex<Option<Revision>>,
+    /// The indexes whose vectors need not be made again: by their `text_sha256` they are of this very text. It is left out if
+    /// there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub up_to_date: Vec<Index>,
 }

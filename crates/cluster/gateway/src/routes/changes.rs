@@ -109,7 +109,11 @@ async fn page(
     let documents = found
         .into_iter()
         .take(PAGE)
-        .map(|it| ChangedDocument { id: it.id, revisions: it.revisions })
+        .map(|it| ChangedDocument {
+            id: it.id,
+            revisions: it.revisions,
+            up_to_date: Index::ALL.into_iter().filter(|&index| it.is_up_to_date.0[index]).collect(),
+        })
         .collect();
     let Start { through, complete_through, clock_lead_ms } = start;
     Ok(ChangesResponse {

@@ -3,9 +3,10 @@
 //! A page goes on from the last one's key in each segment that may have a change, so a whole listing passes over each of
 //! those rows once.
 
+use tidemark_core::{Index, PerIndex, Since};
 use tidemark_requests::{Changed, ListChanges, ReadError};
 
-use crate::{Store, segment::Location};
+use crate::{Store, segment::Location, store::with_index, table::Version};
 
 /// So many documents with doubts are looked up for each page. With more, it is quicker to pass over every row once.
 const FEW_DOUBTED: usize = 4096;
@@ -46,12 +47,23 @@ impl Store {
                     return None;
                 }
                 let document = table.lock(ordinal);
-                let revisions = document.unsealed(view).map(|version| version.map(|it| it.revision()));
+                let versions = document.unsealed(view).map(|version| version.cloned());
                 let is_changed = is_written || document.was_released_since(since, view);
-                (is_changed && revisions.keyword.is_some()).then(|| Changed {
+                drop(document);
+                let text = versions.keyword.as_ref().filter(|_| is_changed)?;
+                let is_up_to_date = |index| {
+                    let vectors = versions[index]
+                        .as_ref()
+                        .filter(|it| index != Index::Keyword && it.revision() == text.revision());
+                    vectors.is_some_and(|it| {
+                        with_index!(reader, index, |pinned| pinned.is_up_to_date(ordinal, it, (segment, row)))
+                    })
+                };
+                Some(Changed {
                     key,
                     id: segment.catalog.id(row).into(),
-                    revisions,
+                    revisions: versions.map(|version| version.as_ref().map(Version::revision)),
+                    is_up_to_date: Since(PerIndex::from_fn(is_up_to_date)),
                 })
             })?)
         })

@@ -43,6 +43,21 @@ impl<F> Pinned<F> {
         segment.catalog.written.text_hash(row)
     }
 
+    /// Whether a version's vectors name this text, and came after it was last corrected. If they came before, the text was changed
+    /// and set back, and vectors of the one between may still be on their way.
+    pub(crate) fn is_up_to_date(
+        &self,
+        ordinal: Ordinal,
+        vectors: &Version,
+        (texts, text): (&Segment<KeywordFormat>, u32),
+    ) -> bool {
+        let Ok((segment, row)) = self.row(ordinal, vectors.born()) else { return false };
+        let first_came = vectors.since(Revision(vectors.revision().0 - 1));
+        let came = segment.catalog.corrections.time_of(row).max(Some(first_came));
+        came >= texts.catalog.corrections.time_of(text)
+            && segment.catalog.written.text_hash(row).is_some_and(|hash| hash == texts.format.text_hash(text))
+    }
+
     /// The segments in which vectors name their texts.
     fn naming_texts(&self) -> impl Iterator<Item = &Segment<F>> {
         self.snapshot

@@ -4,10 +4,11 @@
 //! round's commit, or of a later one, and only then does the watermark move. The first round lists every filing, and encodes
 //! those that lack vectors.
 //!
-//! Nothing says which text the other vectors were made of, and a correction may have kept its revision. So a *renewal* makes them all
-//! again, a few between each two rounds, and the watermark waits for its end.
+//! A listed filing is passed over if the cluster says that its vectors are up to date, as after a patch of its fields. It can say so
+//! only of vectors that came with the hash of their text.
 //!
-//! A changed filing is encoded even if its text looks the same as before, since another writer may have put other vectors meanwhile.
+//! Of any others nothing says which text they were made of, and a correction may have kept its revision. So a *renewal* makes them
+//! all again, a few between each two rounds, and the watermark waits for its end.
 
 use std::{
     collections::HashSet,
@@ -256,7 +257,7 @@ impl Encoder {
     async fn round(&mut self) -> Result<()> {
         loop {
             let request = ChangesRequest { since: self.bookmark.since, cursor: self.bookmark.cursor.clone() };
-            let page = self.client.changes(&request).await?;
+            let page = self.outdated(&request).await?;
             let through = *self.bookmark.through.get_or_insert(page.through);
             let is_first = request.since == Commit::ZERO || page.unknown_since;
             let has_work = !page.documents.is_empty();
@@ -286,6 +287,13 @@ impl Encoder {
                 return Ok(());
             }
         }
+    }
+
+    /// A page of changes, less the filings whose vectors are up to date.
+    async fn outdated(&self, request: &ChangesRequest) -> Result<ChangesResponse, Error> {
+        let mut page = self.client.changes(request).await?;
+        page.documents.retain(|it| self.bookmark.indexes.iter().any(|index| !it.up_to_date.contains(index)));
+        Ok(page)
     }
 
     fn save_bookmark(&mut self) -> Result<()> {
@@ -349,7 +357,7 @@ impl Encoder {
         };
         let mut page = match self.renewing.take() {
             Some(page) => page,
-            None => self.client.changes(request).await?,
+            None => self.outdated(request).await?,
         };
         page.documents.retain(|it| {
             self.least(it) == it.revisions.keyword && !self.renewed.contains(&DocKey::of(&it.id))

@@ -21,6 +21,42 @@ async fn has(cluster: &Cluster, encoder: &Encoder, id: &str, text: &str) -> Opti
         .then_some(())
 }
 
+/// A listing tells of the vectors that the shards have applied.
+async fn until_applied(cluster: &Cluster) {
+    for index in ["dense", "token"] {
+        cluster.try_write(index, json!({"ops": [], "wait": "searchable"})).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_patch_is_not_encoded_unless_the_text_was_set_back_or_its_vectors_name_none() {
+    let (cluster, encoder, desk) = start().await;
+    let ids = ["plain", "corrected", "set-back", "unnamed"];
+    cluster.write("keyword", json!(ids.map(|id| text(id, 1, "tax")))).await;
+    let encode = async || {
+        until_applied(&cluster).await;
+        desk.json(&cluster, "encode --threads 1").await["encoded"].take()
+    };
+    assert_eq!(encode().await, 4);
+    cluster.correct("keyword", json!([text("corrected", 1, "immunity")])).await;
+    assert_eq!(encode().await, 1);
+    desk.run(&cluster, &format!("patch {} --set court=ca1", ids.join(" "))).await.unwrap();
+    assert_eq!(encode().await, 0);
+
+    for words in ["immunity", "tax"] {
+        cluster.correct("keyword", json!([text("set-back", 1, words)])).await;
+    }
+    let (vector, models) =
+        (encoder.filing("warrant").unwrap().vector, cluster.get("/v1/status").await.unwrap());
+    let stamp = cluster.write("dense", json!([])).await["commit"].take();
+    let put = json!({"op": "put", "id": "unnamed", "revision": 1, "vector": vector});
+    let models = json!({"dense": models["models"]["dense"]["fingerprint"]});
+    cluster.try_write("dense", json!({"ops": [put], "stamp": stamp, "models": models})).await.unwrap();
+    desk.run(&cluster, &format!("patch {} --set court=ca2", ids.join(" "))).await.unwrap();
+    assert_eq!(encode().await, 2);
+    eventually("it has its vector", async || has(&cluster, &encoder, "unnamed", "tax").await).await;
+}
+
 #[tokio::test]
 async fn a_follower_fills_its_index_passes_on_the_watermark_and_resumes_after_a_kill() {
     let (cluster, encoder, desk) = start().await;
@@ -201,11 +237,12 @@ async fn with_no_bookmark_of_its_cluster_it_finds_a_correction_that_kept_its_rev
         cluster
             .correct("keyword", json!([text("7", 1, corrected), text(&format!("new-{new}"), 1, "tax")]))
             .await;
+        until_applied(&cluster).await;
         match bookmark {
             Some(bookmark) => std::fs::write(&file, bookmark.to_string()).unwrap(),
             None => std::fs::remove_file(&file).unwrap(),
         }
-        assert_eq!(desk.json(&cluster, line).await["encoded"], 40 + new, "each is encoded once");
+        assert_eq!(desk.json(&cluster, line).await["encoded"], 2, "the others name their texts");
         eventually("it has its vector", async || has(&cluster, &encoder, "7", corrected).await).await;
         assert_eq!(desk.json(&cluster, line).await["encoded"], 0);
     }
