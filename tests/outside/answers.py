@@ -131,9 +131,8 @@ class View:
         if "text" in request:
             yield from self.stage("keyword", scores, errors, sure & (scores > 0))
             is_held = matching & (self.held["keyword"] > 0)
-            yield from self.left_out(
-                np.where(is_held & ~may_have_moved, least, 0), np.where(is_held, most, 0)
-            )
+            is_counted = is_held & ~may_have_moved if statistics else is_held
+            yield from self.left_out(np.where(is_counted, least, 0), np.where(is_held, most, 0))
         if "vector" in request:
             scores = (pool.vectors @ unpacked(request["vector"], DENSE_DIMS)[0])[places["dense"]]
             yield from self.stage("dense", scores, np.full(len(scores), DENSE_ERROR), sure)

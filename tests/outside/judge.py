@@ -166,10 +166,12 @@ class Judge:
 
     def moves(self, record: Json, hit: Json) -> tuple[bool, bool]:
         """Whether a hit may have moved behind the caller's wall, and whether it must be hidden for that."""
-        if not walled.is_walled(record):
+        hides = self.events.hides_from_scores(record)
+        # A new gateway withholds such a hit from a receipt before the level rises.
+        if not walled.is_walled(record) or not (True in hides or record["kind"] == "receipt"):
             return False, False
         may, must = walled.moves(self.texts.pool, self.model, record, number(hit["id"]), version_of(hit))
-        return may, must and self.events.hides_from_scores(record) == {True}
+        return may, must and hides == {True}
 
     def pages(self, last: Json) -> list[Json]:
         pages = [last]

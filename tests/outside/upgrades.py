@@ -73,6 +73,8 @@ def follow_runbook(cluster: Cluster, fault: str, new: str, followers: ExitStack)
             calm_until = kill_leader(cluster, level + 1)
         if finish.wait():
             raise SystemExit("`upgrade finish` failed")
+    # From now on only the new level's answers will do, although the leader may not be back.
+    facts["end"] = time.monotonic()
     cluster.recover()
     cluster.record("upgrade", raised, level=cluster.wait_for("answer", has_versions)["level"], **facts)
     calm_until = calm_until or time.monotonic()

@@ -59,6 +59,38 @@ async fn at_level_7_an_unsigned_cursor_goes_on_only_with_a_list_that_no_seal_can
     cluster.kill_all().await;
 }
 
+/// The parties that can be read in a collapsed list's second cursor. The last of that page was sealed after the first.
+async fn quoted_by_a_cursor(cluster: &Cluster) -> Vec<&'static str> {
+    let parties = ["Abel", "Baker", "Clark", "Doe, a minor", "Evans", "Frank"];
+    let filings = parties.into_iter().zip(ranked(0..6));
+    let filings = filings.map(|(it, filing)| Filing { fields: json!({"docket": it, "party": it}), ..filing });
+    let session = cluster.load(&Vec::from_iter(filings)).await;
+    let mut search =
+        json!({"filter": {"party": parties}, "sort": {"party": "asc"}, "collapse": "docket", "limit": 2});
+    search["session"] = json!(session);
+    search["cursor"] = cluster.search(search.clone()).await["cursor"].take();
+    cluster.write("keyword", deletes([3], 1)).await;
+    let second = cluster.search(search).await;
+    assert_eq!(ids(&second), names([2, 4]));
+    let (body, rest) = parts(&second["cursor"]);
+    let bytes = [&body, &rest[1..]].map(|part| URL_SAFE_NO_PAD.decode(part).unwrap()).concat();
+    parties.into_iter().filter(|party| String::from_utf8_lossy(&bytes).contains(party)).collect()
+}
+
+#[tokio::test]
+async fn at_level_7_a_collapsed_pages_cursor_quotes_only_a_filing_that_it_showed() {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored_level7/e40569f.tar.zst");
+    let (mut cluster, _turn) = unpack(&archive).await;
+    cluster.start_stopped().await;
+    assert_eq!(quoted_by_a_cursor(&cluster).await, ["Evans"]);
+    cluster.kill_all().await;
+}
+
+#[tokio::test]
+async fn a_collapsed_pages_cursor_quotes_no_filing() {
+    assert_eq!(quoted_by_a_cursor(&Cluster::start().await).await, [""; 0]);
+}
+
 #[tokio::test]
 async fn a_sorted_cursor_hides_its_value_and_cannot_be_altered() {
     let cluster = Cluster::start().await;
