@@ -44,5 +44,14 @@ No other test lost an assertion, and none that passed became an expected failure
 
 ## What was done
 
-`no_field_goes_back_while_nodes_fail` has its first workload and retention again, and allows a loss only as proposed. A fresh client's first patch may lose, and is a known issue. The changed test stays beside it under another name.
-The README of the outside check is corrected. The other three proposals are not done.
+A second model, which had written none of these tests or their changes, made them as strict as they can rightly be, and ran them.
+
+| Test | Now |
+| --- | --- |
+| `no_field_goes_back_while_nodes_fail` | It has 0.6.0's workload and retention, and allows no loss and no failure. That took [a fix](bugs/late-first-stamp-loses-patch.md). Its milder twin is gone |
+| Level 7's cursors | `cursors.rs` runs the old assertion, `["Evans"]`, on the stored cluster of 0.6.0. The same function finds no name at level 8 |
+| Moves at level 7 | They excuse no repeat and no `left_out`. The proposal was too strict for receipts: a new gateway withholds a moved hit before the level rises, as the changelog says, and a run showed six such |
+| Either level's scores | Only until `finish` returns, and so do cursors that end. Not done for each gateway's first warning, since a later barrier may show less than an earlier one |
+| `test_every_answer_that_shows_a_commit_advances_the_session`, as 32df91d0 changed it | The change was right, since a hold with no session may trail another client. But it compared one index, and let the session be anything higher. Now the session must equal the hold's three commits, and a hold with a session must reach it |
+
+The outside check passed `proof-upgrade` from 0.6.0 so, and caught its seven planted lies. The larger `upgrade` was not run.

@@ -23,6 +23,8 @@ None of these was built.
 | Reading an `AsyncWriter`'s iterator after the stamp | A generator over a buffer that the caller then clears would lose its ops |
 | Setting every stamp back | A correction would often lose to the draft that was acknowledged just before it |
 
-## What remains
+## What remained
+Both gaps were [closed or narrowed later](puts-that-name-their-start.md).
+
 A stamp counts as on time if its write is sent within 0.5 s and answered within 4 s. A correction that is made wholly within that wait can still be replaced.
 Puts are ordered by when their writers began. So a writer replaces the put of one that began earlier, even if that put landed after it began. Patches compare commits, and have no such gap.

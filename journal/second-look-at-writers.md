@@ -11,7 +11,7 @@ A tester, a model, read the fixes of stamps, patches, sessions, `mcp` and vector
 ## What was found
 - [A large patch was never saved](bugs/large-patch-is-never-saved.md) beside a busy writer. Fixed.
 - [A late writer undid corrections](bugs/late-stamp-lands-in-a-step.md) if the log had restarted. Fixed.
-- **Open:** a pipe replaces a correction that is confirmed after it began, if that writer took its stamp earlier. That falls short of the rule that a pipe undoes no correction confirmed after it began. A fix needs puts that are conditional on a commit, as patches are, and was not tried. `tests/bugs/open/pipe_undoes_correction_with_older_stamp.py` shows it.
+- **Open:** a pipe replaces a correction that is confirmed after it began, if that writer took its stamp earlier. That falls short of the rule that a pipe undoes no correction confirmed after it began. It was [fixed later](puts-that-name-their-start.md), with puts that are conditional on a commit.
 
 Encoding a filing again after a patch breaks no promise: the vectors are its text's, and the watermark shows the wait. It does cost a whole encoding for a patch of the whole library.
 

@@ -4,17 +4,18 @@ import asyncio
 import json
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
+from urllib.request import urlopen
 
 import httpx
 import pytest
 
-from tidemark import AsyncClient, Client, NotSaved, Put, TidemarkError, Unreachable
+from tidemark import AsyncClient, Client, NotSaved, Patch, Put, TidemarkError, Unreachable
 from tidemark._stamps import Stamp, Stamps, Start
 
 
@@ -33,6 +34,10 @@ class Proxy(ThreadingHTTPServer):
         self.delay_commits = 0
         self.empty_writes = 0
         self.is_down = False
+        # Is called before the next empty write is passed on.
+        self.before_stamp: Callable[[], object] | None = None
+        # If not, it is like a gateway of 0.6.0.
+        self.tells_stamps = False
 
     def forward(self, body: bytes, path: str = "/v1/indexes/keyword/write") -> httpx.Response:
         return httpx.post(self.gateway + path, content=body, timeout=30)
@@ -62,7 +67,17 @@ class Relay(BaseHTTPRequestHandler):
                 return
         else:
             proxy.empty_writes += 1
-        answer = proxy.forward(body, self.path)
+            delay, proxy.before_stamp = proxy.before_stamp, None
+            if delay:
+                delay()
+        self.pass_back(proxy.forward(body, self.path))
+
+    def do_GET(self) -> None:
+        # A new connection of httpx's is too slow for this.
+        with urlopen(self.server.gateway + self.path) if self.server.tells_stamps else nullcontext() as told:
+            self.pass_back(httpx.Response(200, content=told.read()) if told else httpx.Response(404))
+
+    def pass_back(self, answer: httpx.Response) -> None:
         self.send_response(answer.status_code)
         self.end_headers()
         self.wfile.write(answer.content)
@@ -290,7 +305,7 @@ def test_calls_that_begin_together_share_an_empty_write() -> None:
 
 
 @pytest.mark.parametrize(
-    ("sent", "answered", "stamp"), [(0.1, 3, 1000), (1, 2, 900), (0.1, 6, 700), (0.1, 60, 5)]
+    ("sent", "answered", "stamp"), [(0.1, 0.4, 1000), (0.1, 3, 850), (1, 2, 900), (0.1, 6, 700), (0.1, 60, 5)]
 )
 def test_a_late_stamp_is_set_back_by_the_commits_that_its_delay_can_hold(monkeypatch, sent, answered, stamp):
     stamps = Stamps()
@@ -431,6 +446,72 @@ def test_a_call_whose_stamp_comes_after_an_outage_undoes_no_correction_of_that_t
     with Client(proxy.url) as client, pytest.raises(NotSaved):
         client.writer("keyword").write(draft())
     assert held_text(url, "after-outage") == "corrected"
+
+
+def put_with(url: str, stamp: int, id: str, text: str) -> None:
+    body = {"ops": [{"op": "put", "id": id, "revision": 1, "text": text}], "stamp": stamp}
+    assert "lost" not in httpx.post(f"{url}/v1/indexes/keyword/write", json=body).raise_for_status().json()
+
+
+@pytest.mark.parametrize("way", ["writer", "write"])
+def test_no_call_undoes_a_correction_whose_writer_took_its_stamp_earlier(url: str, way: str) -> None:
+    with Client(url) as client:
+        early, id = client.write("keyword", []).commit, f"early-{way}"
+
+        def source() -> Iterator[Put]:
+            put_with(url, early, id, "corrected")
+            yield Put(id, 1, text="draft")
+
+        if way == "write":
+            assert list(client.write("keyword", source()).lost) == [id]
+        else:
+            with pytest.raises(NotSaved, match=id):
+                client.writer("keyword").write(source())
+    assert held_text(url, id) == "corrected"
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_a_waiting_call_replaces_the_writers_own_put_but_no_correction_of_that(url, proxy, is_corrected):
+    id = f"own-put-{is_corrected}"
+    proxy.hangs_up.clear()
+    with Client([proxy.url, url]) as client, Client(url) as other, ThreadPoolExecutor() as pool:
+        writer = client.writer("keyword")
+        first = pool.submit(writer.write, [Put(id, 1, text="first")])
+        proxy.has_kept.wait()
+        between = other.write("keyword", []).commit
+
+        def second() -> Iterator[Put]:
+            proxy.hangs_up.set()
+            first.result()
+            if is_corrected:
+                put_with(url, between, id, "corrected")
+            yield Put(id, 1, text="second")
+
+        with pytest.raises(NotSaved) if is_corrected else nullcontext():
+            writer.write(second())
+    assert held_text(url, id) == ("corrected" if is_corrected else "second")
+
+
+@pytest.mark.parametrize("tells_stamps", [False, True])
+def test_a_stamp_that_is_a_second_late_undoes_no_correction_of_that_second(url, proxy, tells_stamps):
+    id = f"second-late-{tells_stamps}"
+    with Client(proxy.url) as client, Client(url) as other:
+
+        def correct_meanwhile() -> None:
+            time.sleep(0.6)
+            other.write("keyword", [Put(id, 1, text="corrected")])
+
+        proxy.kept, proxy.before_stamp, proxy.tells_stamps = b"nothing more", correct_meanwhile, tells_stamps
+        assert list(client.write("keyword", [Put(id, 1, text="draft")]).lost) == [id]
+    assert held_text(url, id) == "corrected"
+
+
+def test_a_new_clients_late_stamp_is_above_what_was_confirmed_before_it_began(url, proxy):
+    with Client(proxy.url) as client, Client(url) as other:
+        other.write("keyword", [Put("late-patch", 1, text="filed")])
+        proxy.kept, proxy.before_stamp, proxy.tells_stamps = b"nothing more", lambda: time.sleep(4.5), True
+        client.patch([Patch("late-patch", 1, set={"status": "closed"})])
+        assert client.read("keyword", ["late-patch"])[0].fields == {"status": "closed"}
 
 
 # Only `pytest.fail` is expected, so a failed assertion still fails the test.

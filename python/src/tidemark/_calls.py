@@ -9,7 +9,9 @@ import random
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime, timedelta
+from functools import partial
 from typing import Any, Literal, ParamSpec, TypeVar, Unpack, get_args
 from urllib.parse import quote, urlencode
 
@@ -21,7 +23,7 @@ from ._landing import Landing
 from ._requests import Op, Patch, Query, encode, encode_op, encode_patch, encode_write, may_have_puts, several
 from ._results import Checked, Document, Held, Hold, Json, OpenedReceipt, Page, Saved, WithheldPut
 from ._session import Commits, Index
-from ._stamps import Stamp, Stamps, Start
+from ._stamps import LATE_ANSWER_SECONDS, QUESTIONS, Stamp, Stamps, Start
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -275,7 +277,7 @@ class Calls:
         """One batch, which lands whole or not at all. `writer` takes any number of ops, and retries."""
         stamp = (yield from self.take_stamp(index, self.start(index))).commit if may_have_puts(ops) else None
         encoded = [encode_op(op) for op in ops]
-        saved = yield from self.write_encoded(index, encoded, stamp=stamp, wait=wait)
+        saved = yield from self.write_encoded(index, encoded, stamp=stamp, first_stamp=stamp, wait=wait)
         if saved.withheld:
             raise Withheld(list(saved.withheld))
         return saved
@@ -365,7 +367,30 @@ class Calls:
                 yield pause
             else:
                 yield from self.write_encoded(index, [])
-        return stamp
+        if not stamp.may_be_low:
+            return stamp
+        told = yield from self._ask_for_stamp(index, start)
+        return stamp._replace(commit=max(stamp.commit, min(told, getattr(self.session, index))))
+
+    def _ask_for_stamp(self, index: Index, start: Start) -> Call[int]:
+        """A commit that had been made when the call began, or 0. No gateway of 0.6.0 can tell."""
+        commit = 0
+        for _ in range(QUESTIONS):
+            asked = time.monotonic()
+            path = f"/v1/indexes/{index}/stamp?ms_ago={round((asked - start.time) * 1000)}"
+            with suppress(TidemarkError):
+                told: int = (
+                    yield from self._fail_over(
+                        partial(self._get, path), 2 * LATE_ANSWER_SECONDS, 2 * LATE_ANSWER_SECONDS
+                    )
+                )["stamp"]
+                if (delay := time.monotonic() - asked) <= LATE_ANSWER_SECONDS:
+                    return max(commit, told)
+                commit = max(commit, start.counted_back(told, delay))
+        return commit
+
+    def _get(self, path: str, url: str, seconds: float) -> Call[Json]:
+        return self._ask(url, "GET", path, b"", seconds)
 
     def write_encoded(self, index: Index, ops: list[bytes], **options: Any) -> Call[Saved]:
         """A late copy of deletes or of stamped puts does no harm, so only a watermark needs a last commit."""

@@ -7,6 +7,10 @@ reported, and after such a loss the call sends no watermark.
 Calls that begin together have one stamp, yet the later must replace the earlier's put. So such a put takes
 the stamp that the earlier won with, plus one. An index keeps what it holds on a tie, so a correction that has
 come between has at least that stamp, and stays.
+
+A writer that began earlier has a lower stamp, yet may land its correction after this call began. So a batch
+also names, as `first_stamp`, the commit after which it replaces nothing: its call's stamp, or the commit of
+the writer's own put if that is later.
 """
 
 import logging
@@ -16,7 +20,7 @@ from collections import OrderedDict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
 from itertools import groupby, islice
-from typing import Any
+from typing import Any, NamedTuple
 
 from ._calls import Call, Calls, Pauses
 from ._errors import ApiError, NotSaved, TidemarkError, Withheld
@@ -35,6 +39,18 @@ DRIFT = 0.001
 DOUBTFUL_LEAD_MS = 250
 
 
+class _Terms(NamedTuple):
+    """Both are 0 for a call that has no puts."""
+
+    stamp: int = 0
+    first_stamp: int = 0
+
+
+class _Won(NamedTuple):
+    stamp: int = 0
+    commit: int = 0
+
+
 class Delivery:
     """Calls must take their turns one at a time. Each takes over the ops of those that lined up before it."""
 
@@ -48,8 +64,8 @@ class Delivery:
         self.line = Line(lambda: calls.start(index))
         # What the call whose turn it is has yet to send, once all of it has stamps.
         self._queue: deque[Queued] | None = None
-        # The stamps that ids and revisions have won with, for as long as a waiting call may have no higher.
-        self._won: OrderedDict[tuple[str, int], int] = OrderedDict()
+        # How ids and revisions have won, for as long as a waiting call may have begun before that.
+        self._won: OrderedDict[tuple[str, int], _Won] = OrderedDict()
         # The latest commit time, and when it was heard by the monotonic clock.
         self._heard: tuple[float, float] | None = None
 
@@ -77,7 +93,7 @@ class Delivery:
         while not done:
             done = yield from self._persist(place, watermark)
         waiting = self.line.first_waiting()
-        while self._won and not (waiting and next(iter(self._won.values())) >= waiting.start.known):
+        while self._won and not (waiting and next(iter(self._won.values())).commit > waiting.start.known):
             self._won.popitem(last=False)
         self._report()
         if complete_through and not watermark:
@@ -118,7 +134,7 @@ class Delivery:
         watermark: dict[str, object] = {}
         try:
             queue = yield from self._stamped_queue(place)
-            stamp = self._stamp_of(queue[0]) if queue else 0
+            terms = self._terms_of(queue[0]) if queue else _Terms()
             batch = _batch((queued.entry.op for queued in self._alike(queue)), self._batch_bytes)
             sent, last = list(islice(queue, len(batch))), len(batch) == len(queue)
             for queued in sent:
@@ -133,14 +149,14 @@ class Delivery:
                     "complete_through": complete_through,
                     "clock_lead_ms": lead,
                 }
-            saved = yield from self._save(batch, stamp=stamp or None, **watermark)
+            saved = yield from self._save_on(terms, batch, watermark)
         except ApiError as error:
             if self._shrink(error, batch):
                 return False
             if error.status in (429, 503) and any(place.has_unsaved_puts() for place in self.line.due()):
                 yield from self._send_deletes()
             raise
-        self._note_outcomes(sent, stamp, saved)
+        self._note_outcomes(sent, terms.stamp, saved)
         if saved.unchecked:
             self._queue = None
             yield from self._send_deletes()
@@ -153,11 +169,11 @@ class Delivery:
         return last
 
     def _alike(self, queue: deque[Queued]) -> Iterator[Queued]:
-        """The first ops, as far as they have one stamp and no id's puts tie."""
-        stamp, puts = self._stamp_of(queue[0]) if queue else 0, set[tuple[str, int]]()
+        """The first ops, as far as they have the same stamps and no id's puts tie."""
+        terms, puts = self._terms_of(queue[0]) if queue else _Terms(), set[tuple[str, int]]()
         for queued in queue:
             version = (op.id, op.revision) if is_sound_put(op := queued.entry.op) else None
-            if self._stamp_of(queued) != stamp or version in puts:
+            if self._terms_of(queued) != terms or version in puts:
                 return
             if version:
                 puts.add(version)
@@ -180,20 +196,20 @@ class Delivery:
                         place.start = place.start._replace(is_late=True)
                     place.stamp = yield from self._calls.take_stamp(self._index, place.start)
             calls = groupby(self.line.queue(), lambda queued: queued.entry.place)
-            self._queue = deque(it for _, ops in calls for it in sorted(ops, key=self._stamp_of))
+            self._queue = deque(it for _, ops in calls for it in sorted(ops, key=self._terms_of))
         return self._queue
 
-    def _stamp_of(self, queued: Queued) -> int:
-        """It is 0 for a call that has no puts."""
+    def _terms_of(self, queued: Queued) -> _Terms:
         op, stamp = queued.entry.op, (queued.entry.place.stamp or Stamp(0)).commit
         if self._won and is_sound_put(op):
-            return max(stamp, self._won.get((op.id, op.revision), 0) + 1)
-        return stamp
+            won = self._won.get((op.id, op.revision), _Won())
+            return _Terms(max(stamp, won.stamp + 1), max(stamp, won.commit))
+        return _Terms(stamp, stamp)
 
     def _forget_other_history(self) -> None:
         """A session goes back only if the cluster has lost its commits, which then order nothing."""
         known = self._calls.start(self._index).known
-        if self._won and next(reversed(self._won.values())) > known:
+        if self._won and next(reversed(self._won.values())).commit > known:
             self._won.clear()
         for place in self.line.due():
             if place.stamp and place.stamp.commit > known:
@@ -213,7 +229,7 @@ class Delivery:
         may_have_lost = lost | unchecked | set(saved.superseded or ())
         for entry, replaced in sent:
             if is_sound_put(entry.op) and entry.op.id not in may_have_lost:
-                self._won[entry.op.id, entry.op.revision] = stamp
+                self._won[entry.op.id, entry.op.revision] = _Won(stamp, saved.commit)
             # These come first: without the put that replaces them, they would be sent.
             for other in replaced:
                 other.outcome = "saved"
@@ -232,6 +248,16 @@ class Delivery:
             return False
         self._batch_bytes = sum(map(len, batch)) // 2
         return True
+
+    def _save_on(self, terms: _Terms, batch: list[bytes], watermark: dict[str, object]) -> Call[Saved]:
+        stamp, first_stamp = terms.stamp or None, terms.first_stamp or None
+        try:
+            return (yield from self._save(batch, stamp=stamp, first_stamp=first_stamp, **watermark))
+        except ApiError as error:
+            # A gateway of 0.6.0 refuses that, and would not heed it.
+            if terms.first_stamp <= terms.stamp or error.status != 400 or "`first_stamp`" not in str(error):
+                raise
+        return (yield from self._save(batch, stamp=stamp, **watermark))
 
     def _save(self, batch: list[bytes], **options: Any) -> Call[Saved]:
         saved = yield from self._calls.write_encoded(self._index, batch, **options)

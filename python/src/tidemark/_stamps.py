@@ -4,8 +4,9 @@ Of two puts with one revision, the one with the higher stamp wins. A call must b
 acknowledged before it began, and no later correction. So before it reads its ops or waits for its turn, it
 makes an empty write, and takes that commit. Calls that begin together share one.
 
-If that write comes late, its commit may be above a correction's. The stamp is then set back by as many
-commits as the delay can have held. That may be too low, but any put that loses is reported.
+If that write comes late, its commit may be above a correction's. The stamp is then set back: a gateway is
+asked which commit was the newest when the call began. If none can tell, it is set back by as many commits as
+the delay can have held. That may be too low, but any put that loses is reported.
 """
 
 import math
@@ -24,9 +25,10 @@ PACE_SECONDS = COMMIT_GAP_SECONDS
 # A call waits this long for another call's empty write, which may have been cancelled.
 SHARING_SECONDS = 0.25
 POLL_SECONDS = 0.005
-# A write is late if it is sent, or answered, this long after the call began.
-LATE_SENDING_SECONDS = 0.5
-LATE_ANSWER_SECONDS = 4.0
+# A write is late if it is answered this long after the call began.
+LATE_ANSWER_SECONDS = 0.5
+# Of a gateway, for a late stamp. The second is for when the first was late too.
+QUESTIONS = 2
 # At least three minutes of one writer's batches. A call that starts later gets the oldest of these.
 REMEMBERED_WRITES = 10_000
 
@@ -39,6 +41,15 @@ class Start(NamedTuple):
     known: int
     # Whether the call has since read an iterator, or failed to get a stamp.
     is_late: bool = False
+
+    def counted_back(self, commit: int, delay: float) -> int:
+        """A stamp below any correction that was made in the `delay` before the commit was heard of."""
+        # A known commit that is higher is of another cluster.
+        known = self.known if self.known <= commit else 0
+        # The numbers may have jumped meanwhile.
+        if known and commit - known >= LEAST_JUMP:
+            return known
+        return max(commit - math.ceil(delay / COMMIT_GAP_SECONDS), known, 1)
 
 
 class Stamp(NamedTuple):
@@ -77,13 +88,8 @@ class Stamps:
         if first is None:
             return None
         delay = first.answered - start.time
-        if start.is_late or first.sent - start.time > LATE_SENDING_SECONDS or delay > LATE_ANSWER_SECONDS:
-            # A known commit that is higher is of another cluster.
-            known = start.known if start.known <= first.commit else 0
-            # The numbers may have jumped meanwhile.
-            if known and first.commit - known >= LEAST_JUMP:
-                return Stamp(known, True)
-            return Stamp(max(first.commit - math.ceil(delay / COMMIT_GAP_SECONDS), known, 1), True)
+        if start.is_late or delay > LATE_ANSWER_SECONDS:
+            return Stamp(start.counted_back(first.commit, delay), True)
         return Stamp(first.commit)
 
     def pause_before_empty_write(self, began: float) -> float:

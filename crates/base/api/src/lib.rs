@@ -67,7 +67,7 @@ pub use status::{
 };
 pub use vector::{TokenValues, Tokens, Vector, tokens_as_stored};
 pub use waiver::{WaiverRequest, WaiverResponse};
-pub use write::{Fields, Op, OpKind, Wait, WriteRequest, WriteResponse};
+pub use write::{Fields, Op, OpKind, StampQuery, StampResponse, Wait, WriteRequest, WriteResponse};
 
 /// The schema of a `PerIndex<T>`.
 #[derive(utoipa::ToSchema)]

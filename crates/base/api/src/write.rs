@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::value::RawValue;
 use tidemark_core::{Commit, Revision, TextHash, Timestamp, limits::MAX_BATCH_OPS};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{Landing, MadeBy, Session, Tokens, Vector, Withheld};
 
@@ -164,8 +164,8 @@ pub struct WriteRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub stamp: Option<Commit>,
-    /// The first `stamp` of patches that are sent again with a new one. A patch is then left out, and listed in `lost`, if it
-    /// would change a field that has been changed since that commit.
+    /// The commit at which the writer began, which is its first `stamp`. A put is then listed in `lost` if its revision has been
+    /// given other content since that commit, and a patch if it would change a field that has been changed since.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub first_stamp: Option<Commit>,
@@ -242,7 +242,23 @@ pub struct WriteResponse {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withheld: Vec<Withheld>,
     /// The ids of puts that could not be compared with what the index holds, as their shards did not answer. A new revision
-    /// is saved as usual. Send a correction again, with the same stamp, to learn whether it lost.
+    /// is saved as usual. Send a correction again, with the same stamp, since it may not have replaced anything.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unchecked: Vec<String>,
+}
+
+/// The query string of `GET /v1/indexes/{index}/stamp`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StampQuery {
+    /// How long ago the writer began.
+    pub ms_ago: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StampResponse {
+    /// The newest commit that is known to have been made by then, or 0.
+    #[schema(value_type = u64)]
+    pub stamp: Commit,
 }

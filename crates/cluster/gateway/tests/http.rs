@@ -120,7 +120,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
             let allowed = match operation["operationId"].as_str().unwrap() {
                 "search" | "document" | "read" | "list" | "holds" | "place_hold" | "release_hold"
                 | "open_receipt" | "field_roles" | "check" | "changes" => [true, false, false, true],
-                "write" | "remove_writer" => [false, true, false, true],
+                "write" | "stamp" | "remove_writer" => [false, true, false, true],
                 "missing" => [true, true, false, true],
                 "status" | "metrics" | "merge_sessions" | "me" => [true; 4],
                 _ => [false, false, false, true],
@@ -144,7 +144,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
             routes += 1;
         }
     }
-    assert_eq!(routes, 41);
+    assert_eq!(routes, 42);
 }
 
 #[tokio::test]

@@ -84,6 +84,8 @@ pub struct Standing {
     pub settled: Vec<Settled>,
     /// The commit in which each index got its row, or 0. No writer has put it since.
     pub born: Since<8, Commits>,
+    /// The commit since which the dense index has had its vector, or 0. A row that moves to a new codebook is born again.
+    pub dense_written: Since<8, Commit>,
 }
 
 impl Standing {

@@ -36,13 +36,15 @@ struct WithTerms<'a> {
     clock_lead_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     stamp: Option<Commit>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_stamp: Option<Commit>,
     #[serde(flatten)]
     landing: Landing,
 }
 
 impl<'a> WithTerms<'a> {
     fn new(write: &'a WriteRequest, clock_lead_ms: Option<u64>) -> Self {
-        Self { write, clock_lead_ms, stamp: None, landing: Landing::default() }
+        Self { write, clock_lead_ms, stamp: None, first_stamp: None, landing: Landing::default() }
     }
 }
 
@@ -174,6 +176,7 @@ impl Client {
     ) -> Result<(), Error> {
         if batch.stamp.is_none() && lacks_stamp(batch.write) {
             batch.stamp = Some(self.stamp_from(index, start).await?);
+            batch.first_stamp = batch.stamp.filter(|_| batch.write.first_stamp.is_none());
         }
         Ok(())
     }

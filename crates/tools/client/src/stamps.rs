@@ -4,27 +4,30 @@
 //! commit of a write that is sent after it began. The client's last acknowledged commit won't do: another client may have
 //! saved a draft since then, and the correction would lose to that.
 //!
-//! If that write comes late, its commit may be above a correction's. The stamp is then set back by as many commits as the delay
-//! can have held. That may be too low, but a put that loses is reported.
+//! If that write comes late, its commit may be above a correction's. The stamp is then set back: a gateway is asked which commit was
+//! the newest when the batch began. If none can tell, it is set back by as many commits as the delay can have held. That may be
+//! too low, but a put that loses is reported.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_api::{WriteRequest, WriteResponse};
+use tidemark_api::{StampResponse, WriteRequest, WriteResponse};
 use tidemark_core::{Commit, Index};
 use tokio::{
     sync::OnceCell,
     time::{Instant, sleep_until},
 };
 
-use crate::{Client, Error, Request};
+use crate::{Client, Error, Method, Request};
 
 /// Commits are no closer than this.
 const COMMIT_GAP: Duration = Duration::from_millis(20);
 /// The least time between two empty writes for stamps. More would gain nothing.
 const PACE: Duration = COMMIT_GAP;
 /// A healthy gateway answers in a fraction of this.
-const LATE_ANSWER: Duration = Duration::from_secs(4);
+const LATE_ANSWER: Duration = Duration::from_millis(500);
+/// Of a gateway, for a late stamp. The second is for when the first was late too.
+const QUESTIONS: usize = 2;
 /// Commit numbers jump by at least this when a log restarts.
 const LEAST_JUMP: u64 = 1 << 16;
 
@@ -43,18 +46,14 @@ impl Start {
         self.is_late
     }
 
-    /// The stamp for the newest commit, which the writer has just heard of.
-    pub fn stamp(self, newest: Commit) -> Commit {
-        let delay = self.time.elapsed();
-        if !self.is_late && delay <= LATE_ANSWER {
-            return newest;
-        }
+    /// Below any correction that is made after this start. `newest` is a commit that the writer has just heard of.
+    fn counted_back(self, newest: Commit, delay: Duration) -> Commit {
         // The numbers may have jumped meanwhile.
         if self.known > Commit::ZERO && newest.0 >= self.known.0 + LEAST_JUMP {
             return self.known;
         }
         let since = delay.div_duration_f64(COMMIT_GAP).ceil() as u64;
-        Commit(newest.0.saturating_sub(since).max(self.known.0).max(1)).min(newest)
+        Commit(newest.0.saturating_sub(since).max(self.known.0).max(1))
     }
 }
 
@@ -79,7 +78,27 @@ impl Client {
     pub(crate) async fn stamp_from(&self, index: Index, start: &mut Start) -> Result<Commit, Error> {
         let newest = self.take_stamp(index).await.inspect_err(|_| start.is_late = true)?;
         start.is_late |= start.time.elapsed() > LATE_ANSWER;
-        Ok(start.stamp(newest))
+        Ok(self.set_back_if_late(index, *start, newest).await)
+    }
+
+    /// The stamp of a writer that began at `start`, and has just heard of the commit `newest`.
+    pub async fn set_back_if_late(&self, index: Index, start: Start, newest: Commit) -> Commit {
+        if !start.is_late && start.time.elapsed() <= LATE_ANSWER {
+            return newest;
+        }
+        let mut stamp = start.counted_back(newest, start.time.elapsed());
+        for _ in 0..QUESTIONS {
+            let asked = Instant::now();
+            let path = format!("/v1/indexes/{index}/stamp?ms_ago={}", (asked - start.time).as_millis());
+            let request = Request { timeout: 2 * LATE_ANSWER, ..Request::new(Method::GET, path) };
+            match self.call::<StampResponse>(&request).await {
+                Ok(told) if asked.elapsed() <= LATE_ANSWER => return stamp.max(told.stamp).min(newest),
+                Ok(told) => stamp = stamp.max(start.counted_back(told.stamp, asked.elapsed())),
+                // The gateways of 0.6.0 have no such route.
+                Err(_) => {}
+            }
+        }
+        stamp.min(newest)
     }
 
     /// A stamp for a batch that begins now.

@@ -17,8 +17,11 @@ async fn gateway(errors: &[Option<ErrorCode>]) -> (String, Seen) {
     let errors = Arc::new(Mutex::new(VecDeque::from(errors.to_vec())));
     let seen = Seen::default();
     let record = seen.clone();
-    let app = axum::Router::new().route("/readyz", axum::routing::get(async || "")).fallback(
-        move |request: Request| async move {
+    // Like a gateway of 0.6.0, it can't tell a late writer its stamp.
+    let app = axum::Router::new()
+        .route("/v1/indexes/{index}/stamp", axum::routing::get(async || StatusCode::NOT_FOUND));
+    let app =
+        app.route("/readyz", axum::routing::get(async || "")).fallback(move |request: Request| async move {
             let (head, body) = request.into_parts();
             let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
             let key = head.headers.get("authorization").map_or("", |value| value.to_str().unwrap());
@@ -32,8 +35,7 @@ async fn gateway(errors: &[Option<ErrorCode>]) -> (String, Seen) {
                 None => (200, json!({"commit": 7, "commit_time": Timestamp(0), "session": "7.0.0"})),
             };
             (StatusCode::from_u16(status).unwrap(), body.to_string())
-        },
-    );
+        });
     (serve(app).await, seen)
 }
 
@@ -58,8 +60,13 @@ async fn throttled_deletes_go_ahead_once_and_without_the_watermark() {
     let delivered = client.deliver(Index::Keyword, &redaction(), Duration::from_secs(60)).await.unwrap();
     assert_eq!((delivered.throttled, delivered.failed), (2, 1));
     let session = "7.0.0".parse().ok();
-    let whole =
-        json!(WriteRequest { session, stamp: Some(Commit(7)), land_within: Some(1000), ..redaction() });
+    let whole = json!(WriteRequest {
+        session,
+        stamp: Some(Commit(7)),
+        first_stamp: Some(Commit(7)),
+        land_within: Some(1000),
+        ..redaction()
+    });
     let alone = json!({"ops": [{"op": "delete", "id": "a", "revision": 1}]});
     let bodies: Vec<Value> = seen.lock().iter().map(|request| request.2.clone()).collect();
     assert_eq!(bodies, [&json!({"ops": []}), &whole, &alone, &whole, &whole, &whole].map(Value::clone));

@@ -319,7 +319,10 @@ impl Import {
         let writes = parts.into_iter().map(async |((only_if_newer, stamp), ops)| {
             let puts = Vec::from_iter(ops.iter().filter(|op| op.op == OpKind::Put).map(version));
             let (wait, models) = (Some(Wait::Searchable), self.made_by.clone());
-            let write = WriteRequest { wait, models, only_if_newer, stamp, ..ops.into() };
+            // The loader's stamp is the first commit after the import began. A raised one beats only the stream's own line.
+            let began = loader.stamp(index).filter(|_| stamp.is_none() && !only_if_newer);
+            let first_stamp = began.map(|next| Commit(next.0.saturating_sub(1).max(1)));
+            let write = WriteRequest { wait, models, only_if_newer, stamp, first_stamp, ..ops.into() };
             // In a task of its own, so that several batches are turned into JSON at once.
             let own_loader = loader.clone();
             let loaded = tokio::spawn(async move {

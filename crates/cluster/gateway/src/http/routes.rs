@@ -53,6 +53,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .route("/v1/receipts/open", post(open_receipt))
         .route("/v1/documents/{*id}", get(document))
         .route("/v1/indexes/{index}/write", post(write))
+        .route("/v1/indexes/{index}/stamp", get(stamp))
         .route("/v1/indexes/{index}/read", post(read))
         .route("/v1/indexes/keyword/list", post(list))
         .route("/v1/indexes/{index}/missing", get(missing))
@@ -77,7 +78,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
     info(title = "Tidemark", description = "Three-stage search over pinned commits."),
     paths(
         open_receipt, check::check, changes::changes,
-        search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
+        search, document, write, stamp, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
         sessions::merge_sessions, me::me,
@@ -188,6 +189,19 @@ async fn write(State(service): Shared, Path(index): Path<String>, request: Reque
     let (key, body) = service.body(request, Role::Write(index)).await?;
     let saved = service.gateway.write_json(index, body).instrument(caller(&key)).await?;
     done(&saved)
+}
+
+/// Gives a writer whose empty write came late the stamp that it would have got.
+#[utoipa::path(
+    get, path = "/v1/indexes/{index}/stamp", params(("index" = String, Path), api::StampQuery),
+    responses((status = 200, description = "The stamp", body = api::StampResponse))
+)]
+async fn stamp(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
+    let index = index_named(&index)?;
+    service.allow(&request, &[Role::Write(index)])?;
+    let Query(query) =
+        Query::try_from_uri(request.uri()).map_err(|error| ApiError::invalid(error.body_text()))?;
+    done(&service.gateway.stamp(index, query).await?)
 }
 
 /// Reads documents as one index has them at one commit.

@@ -6,8 +6,13 @@ use tidemark_api::{ApiError, parse_request};
 use super::body::{Budget, refuse};
 
 /// Their handlers refuse the names that they don't know.
-const GETS_WITH_OPTIONS: &[&str] =
-    &["/v1/documents/{*id}", "/v1/doubts", "/v1/indexes/{index}/missing", "/v1/seals"];
+const GETS_WITH_OPTIONS: &[&str] = &[
+    "/v1/documents/{*id}",
+    "/v1/doubts",
+    "/v1/indexes/{index}/missing",
+    "/v1/indexes/{index}/stamp",
+    "/v1/seals",
+];
 const DELETES_WITH_OPTIONS: &[&str] =
     &["/v1/indexes/{index}/waiver", "/v1/indexes/{index}/writers/{*name}", "/v1/seal-rules/{id}"];
 const POSTS_WITHOUT_BODY: &[&str] = &["/v1/nodes/{address}/drain", "/v1/seal-orders/sweep"];

@@ -50,8 +50,18 @@ impl Batch {
             .for_each(|op| deletes.push(&op.id, op.revision));
         let stamp = if request.only_if_newer { Some(Commit::ZERO) } else { request.stamp };
         let places = (0..request.ops.len()).filter(|&place| request.ops[place].op == OpKind::Put).collect();
-        let patches = Patches { first_stamp: request.first_stamp, all: take_patches(&mut request.ops)? };
-        Ok(Prepared { stamp, places, patches, landing, wait, deletes, submission: target.encode(request)? })
+        let first_stamp = request.first_stamp;
+        let patches = Patches { first_stamp, all: take_patches(&mut request.ops)? };
+        Ok(Prepared {
+            stamp,
+            first_stamp,
+            places,
+            patches,
+            landing,
+            wait,
+            deletes,
+            submission: target.encode(request)?,
+        })
     }
 }
 
@@ -64,6 +74,7 @@ pub struct Prepared {
     pub patches: Patches,
     /// The commit that its writer has named as the stamp.
     pub stamp: Option<Commit>,
+    pub first_stamp: Option<Commit>,
     pub landing: Landing,
     pub wait: Wait,
     /// For the audit log.

@@ -98,6 +98,9 @@ impl ConditionalWrite<'_> {
             };
             let found = look_up(services, index, question).await;
             precedence.decide(&std::mem::take(&mut findings), &found)?;
+            if is_looked_up_later {
+                precedence.refuse_unchecked()?;
+            }
             precedence.stamp(&mut batch.puts);
             if wants_seals {
                 standings = Some(found.standings);
@@ -107,7 +110,7 @@ impl ConditionalWrite<'_> {
             let caught_patched = services.screen(&orders, patched.puts.clone()).await?;
 
             let screened = has_texts.then(|| orders.version());
-            let checks = precedence.check().into_iter().chain(patched.check()).collect();
+            let checks = precedence.checks().into_iter().chain(patched.check()).collect();
             let mut attempt = Submission { screened, checks, ..batch.clone() };
             attempt.puts.extend_from_slice(&patched.puts);
             attempt.text_bytes += patched.puts.iter().map(|put| text_bytes(&put.content)).sum::<usize>();

@@ -60,6 +60,11 @@ pub async fn since(
     let numbering = services.views.numbering();
     let at = numbering.inner(Index::Keyword, first);
     if numbering.outer(Index::Keyword, at) == first {
+        // A late stamp that was counted back may be a number which the log left out.
+        let skipped =
+            services.views.barriers.seen().map(|seen| seen.terms.skipped.clone()).unwrap_or_default();
+        let gap = skipped.iter().find(|(index, gap)| *index == Index::Keyword && gap.contains(&at));
+        let at = gap.map_or(at, |(_, gap)| Commit(gap.start.0 - 1));
         let may_be_new = rows.iter().filter(|(_, now)| !(Commit(1)..=at).contains(&now.born.0.keyword));
         let rows = Vec::from_iter(may_be_new.map(|(key, now)| (*key, version(now))));
         match search(services, [at.min(now), now], rows).await {

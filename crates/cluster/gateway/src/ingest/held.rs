@@ -15,6 +15,7 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
+use super::stamping::Start;
 use crate::{
     services::Services,
     view::{Failure, Pin, Wanted},
@@ -45,6 +46,8 @@ pub struct Question<'a> {
     /// To be compared with what is held. They are of different documents.
     pub puts: Vec<&'a Put>,
     pub is_stamped: bool,
+    /// When their writer began, if it has said, and the documents that the leader has seen written since.
+    pub start: Option<(Start, &'a BTreeSet<DocKey>)>,
     /// The look is at this commit, or a later one.
     pub least: Commit,
     /// The documents whose standings are wanted.
@@ -90,7 +93,7 @@ pub async fn look_up(services: &Services, index: Index, question: Question<'_>) 
         (Vec::from_iter(question.puts.into_iter().filter(has_rival)), services.views.barriers.saved()[index]);
     if !question.is_stamped && found.at < least {
         let (rivalled, again) =
-            (puts.len(), Question { puts, is_stamped: false, least, seals_of: BTreeSet::new() });
+            (puts.len(), Question { puts, is_stamped: false, start: None, least, seals_of: BTreeSet::new() });
         let held = look_once(services, index, &again).await.unwrap_or_default().held;
         found.may_be_outdated = held.len() < rivalled;
         found.held.extend(held);
@@ -99,7 +102,7 @@ pub async fn look_up(services: &Services, index: Index, question: Question<'_>) 
 }
 
 async fn look_once(services: &Services, index: Index, question: &Question<'_>) -> Option<Found> {
-    let Question { puts, is_stamped, least, seals_of } = question;
+    let Question { puts, is_stamped, start, least, seals_of } = question;
     let keys = BTreeSet::from_iter(puts.iter().map(|put| put.key).chain(seals_of.iter().copied()));
     if keys.is_empty() {
         return None;
@@ -114,7 +117,11 @@ async fn look_once(services: &Services, index: Index, question: &Question<'_>) -
             held.insert(put.key, Held::Nothing);
         } else if now.sealed >= put.revision {
             held.insert(put.key, Held::Sealed);
-        } else if now.stamps[index] < stamp {
+        } else if now.stamps[index] < stamp
+            && start.is_none_or(|(start, suspects)| {
+                !has_landed_since(start, index, now, suspects.contains(&put.key))
+            })
+        {
             held.insert(put.key, Held::Nothing);
         } else {
             to_compare.push(put);
@@ -128,6 +135,17 @@ async fn look_once(services: &Services, index: Index, question: &Question<'_>) -
         held.extend(services.views.pinned(&wanted, attempt).await.unwrap_or_default());
     }
     Some(Found { at, held, standings, may_be_outdated: false })
+}
+
+/// Whether the held row may be a correction that a writer which began at `start` has not seen.
+fn has_landed_since(start: Start, index: Index, now: &Standing, is_suspect: bool) -> bool {
+    let landed = if index == Index::Dense { now.dense_written.0 } else { now.born.0[index] };
+    match landed {
+        _ if now.stamps[index] <= start.highest_yielding => false,
+        // Before level 8, the shards don't say.
+        Commit::ZERO => is_suspect || now.stamps[index] >= start.stamp,
+        landed => landed > start.commit,
+    }
 }
 
 type Standings = (Commit, BTreeMap<DocKey, Standing>);

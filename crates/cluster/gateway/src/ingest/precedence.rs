@@ -7,6 +7,9 @@
 //! | Nearly the same vectors | Saved with stamp 0, and reported | Saved | Reported |
 //! | A row that another index has deleted | Saved with stamp 0 | Saved | Saved |
 //!
+//! A stamp says when a writer began, so one that began earlier may land its correction later. With `first_stamp`, a put therefore
+//! also loses to other content that has landed since that commit. It is then saved with stamp 0, and reported.
+//!
 //! A copy of the held content takes its own stamp, since it may be meant to cancel an edit that is still on its way. If it was only
 //! a retry, that edit loses and is reported.
 //!
@@ -14,8 +17,8 @@
 //! and lands only if the leader remembers all the later ones, and finds nothing there. A stamp is itself such a commit, since no
 //! put before it has as high a one. So a batch with a recent stamp needs no shard.
 //!
-//! Writes go on while shards are down. A put that can't be looked up is reported as unchecked. If it has no `stamp` it gets
-//! stamp 0, with which it replaces nothing. So no failure lets a late copy undo a correction.
+//! Writes go on while shards are down. A put that can't be looked up is reported as unchecked. If it has no `stamp`, or has
+//! `first_stamp`, it gets stamp 0, with which it replaces nothing. So no failure lets a late copy undo a correction.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -58,14 +61,25 @@ impl Precedence {
     }
 
     /// What the leader must check.
-    pub fn check(&self) -> Option<PutCheck> {
+    pub fn checks(&self) -> Vec<PutCheck> {
         let open = self.open().map(|put| {
             let mut mark = PutMark::of(put);
             mark.version.stamp = self.stamp_of(put.key);
             mark
         });
-        let (known_through, is_stamped) = (self.known_through, self.stamp.is_writers);
-        Some(PutCheck { known_through, is_stamped, puts: open.collect() }).filter(|it| !it.puts.is_empty())
+        let Stamp { value, is_writers, start, .. } = self.stamp;
+        let check =
+            PutCheck { known_through: self.known_through, is_stamped: is_writers, puts: open.collect() };
+        // The leader lets an unstamped put replace nothing that has landed since its check's commit.
+        match start {
+            _ if check.puts.is_empty() => Vec::new(),
+            None => vec![check],
+            Some(start) if start.stamp <= value => vec![PutCheck { is_stamped: false, ..check }],
+            Some(start) => {
+                let known_through = self.known_through.max(start.commit);
+                vec![PutCheck { known_through, is_stamped: false, ..check.clone() }, check]
+            }
+        }
     }
 
     fn has_gap(&self, findings: &Findings) -> bool {
@@ -73,7 +87,7 @@ impl Precedence {
     }
 
     /// What the shards must be asked, after what the leader has found.
-    pub fn question(&self, findings: &Findings) -> Question<'_> {
+    pub fn question<'a>(&'a self, findings: &'a Findings) -> Question<'a> {
         let Findings { suspects, forgotten_through, through } = findings;
         let puts =
             Vec::from_iter(self.open().filter(|put| self.has_gap(findings) || suspects.contains(&put.key)));
@@ -84,7 +98,8 @@ impl Precedence {
         } else {
             *through
         };
-        Question { puts, is_stamped: self.stamp.is_writers, least, seals_of: BTreeSet::new() }
+        let start = self.stamp.start.map(|start| (start, suspects));
+        Question { puts, is_stamped: self.stamp.is_writers, start, least, seals_of: BTreeSet::new() }
     }
 
     /// Takes in the leader's findings, and the shards' answer to the [question](Self::question) about them.
@@ -128,6 +143,11 @@ impl Precedence {
         self.with_fate(Fate::Lost)
     }
 
+    /// For a writer that waits for the shards in any case. A put with stamp 0 would seem to have lost to the draft that it corrects.
+    pub fn refuse_unchecked(&self) -> Result<(), ApiError> {
+        if self.stamp.start.is_some() && !self.unchecked().is_empty() { Err(self.lags()) } else { Ok(()) }
+    }
+
     pub fn unchecked(&self) -> BTreeSet<DocKey> {
         self.with_fate(Fate::Unchecked)
     }
@@ -145,10 +165,10 @@ impl Precedence {
     }
 
     fn stamp_of(&self, key: DocKey) -> PutStamp {
-        if !self.stamp.is_writers && self.fates.contains_key(&key) {
-            PutStamp::ZERO
-        } else {
-            self.stamp.value
+        match self.fates.get(&key) {
+            Some(_) if !self.stamp.is_writers => PutStamp::ZERO,
+            Some(Fate::Lost | Fate::Unchecked) if self.stamp.start.is_some() => PutStamp::ZERO,
+            _ => self.stamp.value,
         }
     }
 

@@ -74,7 +74,10 @@ impl Target {
                  leave `stamp` out",
             ));
         }
-        if request.first_stamp.is_some_and(|first| first == Commit::ZERO || Some(first) > request.stamp) {
+        // A put that replaces its writer's own names the commit of that one, which may be above its stamp.
+        let has_patches = || request.ops.iter().any(|op| op.op == OpKind::Patch);
+        let is_too_high = |first| request.stamp.is_none_or(|stamp| first > stamp && has_patches());
+        if request.first_stamp.is_some_and(|first| first == Commit::ZERO || is_too_high(first)) {
             return Err(ApiError::invalid("`first_stamp` must be from 1 to the batch's `stamp`"));
         }
         request.landing().check()?;

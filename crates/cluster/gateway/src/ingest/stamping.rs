@@ -4,14 +4,18 @@
 //! Any other batch gets a stamp above all that had been taken when it came, so that no earlier draft replaces it. It keeps that
 //! stamp only for the revisions that are new to the index, or have the same content there: see [`super::precedence`].
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
-use tidemark_core::{Commit, Commits, Index, PutStamp, record::Put};
+use tidemark_core::{Commit, Index, PerIndex, PutStamp, record::Put};
+use tokio::time::Instant;
 
 use super::queue::SUBMIT_TIMEOUT;
 use crate::view::Views;
+
+/// Over a minute of commits at their fastest.
+const MOST_ACKNOWLEDGED: usize = 4096;
 
 /// The default is that of a batch which asks to lose to any put of its own revisions.
 #[derive(Clone, Copy, Default)]
@@ -21,12 +25,24 @@ pub struct Stamp {
     pub is_writers: bool,
     /// The batch replaces whatever landed under its revisions up to this commit.
     pub beats_through: Commit,
+    /// If its writer has sent `first_stamp`.
+    pub start: Option<Start>,
+}
+
+/// When a batch's writer began. Its puts replace no other content that has landed since, whatever the stamp of that.
+#[derive(Clone, Copy)]
+pub struct Start {
+    /// As the log counts.
+    pub commit: Commit,
+    pub stamp: PutStamp,
+    /// A row with no higher stamp is no correction, whenever it lands: a restore has brought it, or it has asked to lose.
+    pub highest_yielding: PutStamp,
 }
 
 pub struct Stamper {
     views: Arc<Views>,
-    /// The newest commits that this gateway has told writers of, which the latest barrier may trail.
-    acknowledged: Mutex<Commits>,
+    /// The newest commits that this gateway has told writers of, which the latest barrier may trail, and when. Both ascend.
+    acknowledged: Mutex<PerIndex<VecDeque<(Commit, Instant)>>>,
 }
 
 /// Gives a batch's stamp to each document's last put of its highest revision. Its puts of lower revisions keep stamp 0.
@@ -60,15 +76,30 @@ impl Stamper {
     }
 
     pub fn note_acknowledged(&self, index: Index, commit: Commit) {
-        let newest = &mut self.acknowledged.lock()[index];
-        *newest = commit.max(*newest);
+        let all = &mut self.acknowledged.lock()[index];
+        if all.back().is_none_or(|newest| newest.0 < commit) {
+            if all.len() == MOST_ACKNOWLEDGED {
+                all.pop_front();
+            }
+            all.push_back((commit, Instant::now()));
+        }
     }
 
-    /// The stamp of a batch with puts. `named` is the commit that its writer names.
-    pub async fn stamp(&self, index: Index, named: Option<Commit>) -> Result<Stamp, ApiError> {
+    /// The newest commit that this gateway had acknowledged by then, or 0.
+    pub fn acknowledged_by(&self, index: Index, then: Instant) -> Commit {
+        self.acknowledged.lock()[index].iter().rfind(|it| it.1 <= then).map_or(Commit::ZERO, |it| it.0)
+    }
+
+    /// The stamp of a batch with puts. `named` and `first` are its writer's `stamp` and `first_stamp`.
+    pub async fn stamp(
+        &self,
+        index: Index,
+        named: Option<Commit>,
+        first: Option<Commit>,
+    ) -> Result<Stamp, ApiError> {
         match named {
             Some(Commit::ZERO) => Ok(Stamp::default()),
-            Some(commit) => self.given(index, commit).await,
+            Some(commit) => self.given(index, commit, first).await,
             None => {
                 let seen = self.views.pass_within(SUBMIT_TIMEOUT).await?;
                 let newest = seen.terms.numbering.outer(index, seen.newest[index].commit);
@@ -78,9 +109,10 @@ impl Stamper {
     }
 
     /// A commit from the future is refused, since it would beat every correction until then.
-    async fn given(&self, index: Index, commit: Commit) -> Result<Stamp, ApiError> {
+    async fn given(&self, index: Index, commit: Commit, first: Option<Commit>) -> Result<Stamp, ApiError> {
         let newest = || {
-            let known = self.acknowledged.lock()[index].max(self.views.barriers.saved()[index]);
+            let acknowledged = self.acknowledged.lock()[index].back().map_or(Commit::ZERO, |it| it.0);
+            let known = acknowledged.max(self.views.barriers.saved()[index]);
             self.views.numbering().outer(index, known)
         };
         if commit > newest() {
@@ -95,10 +127,15 @@ impl Stamper {
         }
         let numbering = self.views.numbering();
         let commit = numbering.counted_back(index, commit);
+        let start = first.map(|first| numbering.counted_back(index, first)).map(|first| Start {
+            commit: numbering.inner(index, first),
+            stamp: PutStamp::at(first),
+            highest_yielding: PutStamp::at(Commit(numbering.offsets[index])),
+        });
+        let inner = numbering.inner(index, commit).min(start.map_or(Commit::NEVER, |start| start.commit));
         // A restore or a lost history may have brought higher stamps than one from before it.
-        let inner = numbering.inner(index, commit);
         let beats_through = if inner < numbering.steps[index].last() { Commit::ZERO } else { inner };
-        Ok(Stamp { value: PutStamp::at(commit), is_writers: true, beats_through })
+        Ok(Stamp { value: PutStamp::at(commit), is_writers: true, beats_through, start })
     }
 }
 

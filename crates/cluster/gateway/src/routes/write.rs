@@ -1,9 +1,9 @@
-//! Writing a batch, and removing a writer.
+//! Writing a batch, finding a late stamp, and removing a writer.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, Wait, Withheld, WriteRequest, WriteResponse};
+use tidemark_api::{ApiError, StampQuery, StampResponse, Wait, Withheld, WriteRequest, WriteResponse};
 use tidemark_core::{CommitStamp, Commits, DocKey, Index, PutStamp, record::Put};
 use tidemark_log::LogError;
 use tidemark_wire::log::Rejection;
@@ -14,7 +14,10 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, ConditionalWrite, Held, Prepared, SUBMIT_TIMEOUT, Saved, Stamp, Target, compare},
+    ingest::{
+        Batch, ConditionalWrite, Held, Prepared, SUBMIT_TIMEOUT, Saved, Stamp, Target, compare,
+        newest_commit_before,
+    },
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -65,7 +68,7 @@ impl Gateway {
         };
         let (throttle, mut finished) =
             (ingest.throttle(index), self.counters().write_steps(index, Instant::now()));
-        let Prepared { mut submission, stamp: named, places, patches, landing, wait, deletes } =
+        let Prepared { mut submission, stamp: named, first_stamp, places, patches, landing, wait, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
                 Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
                 None => self.env().level().apply(|| batch.prepare(&target, throttle))?,
@@ -75,7 +78,7 @@ impl Gateway {
 
         let put_stamp = match submission.puts.is_empty() && patches.all.is_empty() {
             true => Stamp::default(),
-            false => ingest.stamper.stamp(index, named).await?,
+            false => ingest.stamper.stamp(index, named, first_stamp).await?,
         };
         let deleted = submission.deletes.len();
         let is_looked_up_later = wait == Wait::Searchable;
@@ -116,6 +119,12 @@ impl Gateway {
             unchecked: ids(&puts, unchecked),
             ..saved(views, index, stamp, landing.session.unwrap_or_default().0)
         })
+    }
+
+    pub async fn stamp(&self, index: Index, query: StampQuery) -> Result<StampResponse, ApiError> {
+        let services = self.services()?;
+        let commit = newest_commit_before(services, index, Duration::from_millis(query.ms_ago)).await;
+        Ok(StampResponse { stamp: services.views.numbering().outer(index, commit) })
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {

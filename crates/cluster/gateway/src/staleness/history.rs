@@ -111,6 +111,41 @@ impl History {
         self.timelines.map(|timeline| timeline.newest)
     }
 
+    /// The newest commit that a barrier had shown by then, or 0.
+    pub fn seen_by(&self, index: Index, then: Instant) -> Commit {
+        let seen = self.timelines[index].arrivals.iter().rfind(|&&(_, seen)| seen <= then);
+        seen.map_or(Commit::ZERO, |&(commit, _)| commit)
+    }
+
+    /// The latest that each of some ascending commits can have been made. One that no barrier showed at once is placed from
+    /// the others: from an earlier one by commit times, with what those may have lost, or from a later one by elapsed time.
+    pub fn made_by(&self, index: Index, stamps: &[CommitStamp], now: Now) -> Vec<Instant> {
+        let timeline = &self.timelines[index];
+        let shown = |stamp: &CommitStamp| timeline.present_at(stamp.commit).unwrap_or(now.monotonic);
+        let mut made_by = Vec::from_iter(stamps.iter().map(shown));
+        let mut anchor = 0;
+        // The allowances cover no later commit than a barrier has shown.
+        for (place, stamp) in stamps.iter().enumerate().take_while(|it| it.1.commit <= timeline.newest.commit)
+        {
+            let gap = Duration::from_millis(timeline.between(stamps[anchor].time, stamp.time));
+            match made_by[anchor].checked_add(gap).filter(|&placed| placed < made_by[place]) {
+                Some(placed) => made_by[place] = placed,
+                None => anchor = place,
+            }
+        }
+        for place in (1..stamps.len()).rev() {
+            let gap =
+                Duration::from_millis(stamps[place].elapsed_ms.saturating_sub(stamps[place - 1].elapsed_ms));
+            made_by[place - 1] =
+                made_by[place - 1].min(made_by[place].checked_sub(gap).unwrap_or(made_by[place]));
+        }
+        // A tick that a cut holds up is stamped long before it is saved.
+        let saved_by = |(stamp, by): (&CommitStamp, Instant)| {
+            timeline.absent_at(stamp.commit).map_or(by, |absent| absent.max(by))
+        };
+        stamps.iter().zip(made_by).map(saved_by).collect()
+    }
+
     pub fn waivers(&self) -> PerIndex<Option<Waiver>> {
         self.timelines.map(|timeline| timeline.allowances.waiver)
     }

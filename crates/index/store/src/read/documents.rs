@@ -233,10 +233,11 @@ impl Store {
         request: &GetStandings,
         stop: &dyn Fn() -> bool,
     ) -> Result<Vec<Standing>, ReadError> {
-        self.whole().with_view(request.view, |Reader { view, documents, .. }| {
-            let standing = |document: &Document, _| {
+        self.whole().with_view(request.view, |Reader { view, documents, dense, .. }| {
+            let standing = |document: &Document, ordinal: Option<Ordinal>| {
                 let held = PerIndex::from_fn(|index| document.held(index, view.at[index]));
-                Standing {
+                let standing = Standing {
+                    dense_written: Since::default(),
                     doubts: document
                         .doubts_above(view, document.sealed(&view.seals))
                         .map(|it| it.1.clone())
@@ -248,11 +249,14 @@ impl Store {
                     held: held.map(|version| version.map(|it| it.revision())),
                     born: Since(held.map(|version| version.map(|it| it.born()).unwrap_or_default())),
                     stamps: held.map(|version| version.map(|it| it.stamp).unwrap_or_default()),
-                }
+                };
+                (standing, ordinal.zip(held.dense.map(Version::born)))
             };
             let look_up = |&key| {
                 check(stop)?;
-                Ok(documents.look_up(key, standing))
+                let (standing, vector) = documents.look_up(key, standing);
+                let written = vector.map(|(ordinal, born)| dense.written(ordinal, born));
+                Ok(Standing { dense_written: Since(written.unwrap_or_default()), ..standing })
             };
             request.keys.iter().map(look_up).collect()
         })

@@ -86,6 +86,10 @@ impl WrittenSections {
         Some(Commit(value_at(self.commits.as_ref()?, COMMITS, row)))
     }
 
+    pub fn has_commits(&self) -> bool {
+        self.commits.is_some()
+    }
+
     pub fn has_text_hashes(&self) -> bool {
         self.text_hashes.is_some()
     }

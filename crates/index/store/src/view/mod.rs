@@ -98,6 +98,15 @@ impl<F> Pinned<F> {
         let location = segment::locate(&self.snapshot.segments, ordinal, born).ok_or(Halt::RowGone)?;
         Ok((&self.snapshot.segments[location.segment], location.row))
     }
+
+    /// The commit since which the index has held a version's content. Its row is looked up only if that may precede its birth.
+    pub fn written(&self, ordinal: Ordinal, born: Commit) -> Commit {
+        let covering = segment::covering(&self.snapshot.segments, born);
+        let row = covering
+            .filter(|(_, it)| it.catalog.written.has_commits())
+            .and_then(|_| self.row(ordinal, born).ok());
+        row.map_or(born, |(segment, row)| segment.written(row))
+    }
 }
 
 /// The three indexes at one view.

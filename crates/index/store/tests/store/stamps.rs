@@ -1,7 +1,7 @@
 //! Of two puts with one revision, an index holds the one with the higher stamp.
 
 use tidemark_core::{Commit, Index, PutStamp, PutVersion, Revision};
-use tidemark_requests::{ExportPuts, Fetch, Removal};
+use tidemark_requests::{ExportPuts, Fetch, GetStandings, Removal};
 use tidemark_store::Store;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
@@ -53,11 +53,12 @@ fn a_late_copy_of_a_draft_loses_to_its_correction_after_merges_and_a_restart() {
 }
 
 #[test]
-fn a_vector_that_moves_to_a_new_codebook_keeps_its_stamp() {
+fn a_vector_that_moves_to_a_new_codebook_keeps_its_stamp_and_its_writers_commit() {
     let (mut history, _, store) = loaded(200);
     history.commit(Index::Dense, [sent_at(10, 1)]);
     history.feed(&store);
     let draft = read(&store, history.view(), Index::Dense, [0]);
+    let written = history.newest().dense;
     let mut sample = Sample::new(DENSE_DIMS);
     store.sample(200, &mut sample);
     let generation = Generation(1);
@@ -66,6 +67,9 @@ fn a_vector_that_moves_to_a_new_codebook_keeps_its_stamp() {
     history.commit(Index::Dense, [sent_at(10, 2)]);
     history.feed(&store);
     assert_eq!(read(&store, history.view(), Index::Dense, [0]), draft);
+    let standing =
+        store.standings(&GetStandings { view: history.view(), keys: vec![key(0)] }).unwrap().remove(0);
+    assert_eq!((standing.born.0.dense, standing.dense_written.0), (history.newest().dense, written));
 
     history.commit(Index::Dense, [sent_at(11, 3)]);
     history.feed(&store);

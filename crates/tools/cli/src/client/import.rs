@@ -170,7 +170,10 @@ impl Target {
         if status.indexes.values().any(|index| index.log.is_none()) {
             status = Loader::new(client.clone(), args.patience).status().await?;
         }
-        Ok(Self { client, began_after: status.indexes.map(|it| start.stamp(it.saved_commit)), status })
+        let set_back = |index| client.set_back_if_late(index, start, status.indexes[index].saved_commit);
+        let (keyword, dense, token) =
+            tokio::join!(set_back(Index::Keyword), set_back(Index::Dense), set_back(Index::Token));
+        Ok(Self { client, began_after: PerIndex { keyword, dense, token }, status })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tidemark_api::{ErrorCode, Fields, Op, Wait, WriteRequest};
+use tidemark_api::{ErrorCode, Fields, Op, StampQuery, Wait, WriteRequest};
 use tidemark_check::Gateway;
 use tidemark_core::{Commit, DocKey, Index, Revision};
 use tidemark_sim::{Client, Cluster, Shape};
@@ -74,6 +74,121 @@ async fn a_put_that_changes_nothing_is_refused_or_reported_unless_it_is_a_copy()
             "saved"
         );
         assert_eq!(text_of(&client, "a").await.as_deref(), Some("other"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_with_a_first_stamp_replaces_only_what_had_landed_by_then() {
+    for (is_forgotten, wait) in [false, true].map(|it| [(it, None), (it, Some(Wait::Searchable))]).concat() {
+        let (cluster, client) = loaded(one_shard()).await;
+        let dims = cluster.shape.settings().dense_dims;
+        for index in [INDEX, Index::Dense] {
+            let write = |id: &str, pitch: f32, stamp, first_stamp| {
+                let vector = (0..dims).map(|at| (f32::from(at) * pitch).cos()).collect();
+                let ops = match index {
+                    INDEX => put(id, &pitch.to_string()).ops,
+                    _ => vec![Op::put_vector(id, Revision(1), vector)],
+                };
+                WriteRequest { stamp, first_stamp, wait, ..ops.into() }
+            };
+            let early = take_stamp(&client, index).await;
+            client.write(index, write("draft", 1.0, early, None)).await.unwrap();
+            let began = take_stamp(&client, index).await;
+            let own = Some(client.write(index, write("own", 1.0, early, None)).await.unwrap().commit);
+            client.write(index, write("corrected", 1.0, early, None)).await.unwrap();
+            client
+                .write(index, WriteRequest { only_if_newer: true, ..write("blank", 1.0, None, None) })
+                .await
+                .unwrap();
+            let last = take_stamp(&client, index).await;
+            client.write(index, write("later", 1.0, last, None)).await.unwrap();
+            let newest = take_stamp(&client, index).await;
+            if is_forgotten {
+                restart_log(&cluster).await;
+            }
+            for (id, first_stamp, is_replaced) in [
+                ("draft", began, true),
+                ("blank", began, true),
+                ("corrected", began, false),
+                ("corrected", own, false),
+                ("own", own, true),
+                ("later", newest, false),
+            ] {
+                let context = format!("{index} {id} {is_forgotten} {wait:?}");
+                let said = outcome(&client, index, write(id, 2.0, began, first_stamp)).await;
+                assert_eq!(said, if is_replaced { "saved" } else { "superseded" }, "{context}");
+                // Only a copy of what is held needs no stamp.
+                let held = if is_replaced { 2.0 } else { 1.0 };
+                let is_held = async |pitch| client.write(index, write(id, pitch, None, None)).await.is_ok();
+                assert!(!is_held(3.0 - held).await, "{context}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_with_a_first_stamp_replaces_nothing_until_it_can_be_checked() {
+    let (cluster, client) = loaded(one_shard()).await;
+    let early = take_stamp(&client, INDEX).await;
+    client.write(INDEX, WriteRequest { stamp: early, ..put("a", "draft") }).await.unwrap();
+    let began = take_stamp(&client, INDEX).await;
+    client.write(INDEX, WriteRequest { stamp: early, ..put("b", "corrected") }).await.unwrap();
+    restart_log(&cluster).await;
+    let shard = cluster.with_role(Role::Shard).remove(0);
+    cluster.kill(&shard);
+    let write = |id| WriteRequest { stamp: began, first_stamp: began, ..put(id, "new") };
+    let waiting = WriteRequest { wait: Some(Wait::Searchable), ..write("a") };
+    assert!(client.write(INDEX, waiting).await.unwrap_err().to_string().contains("Nothing was saved"));
+    for id in ["a", "b"] {
+        assert_eq!(outcome(&client, INDEX, write(id)).await, "unchecked");
+    }
+    cluster.boot(&shard);
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    for (id, said, text) in [("a", "saved", "new"), ("b", "superseded", "corrected")] {
+        assert_eq!(outcome(&client, INDEX, write(id)).await, said);
+        assert_eq!(text_of(&client, id).await.as_deref(), Some(text));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_writer_is_told_the_commit_at_which_it_began() {
+    for fault in ["none", "election", "new gateway"] {
+        let (cluster, client) = loaded(one_shard()).await;
+        let before = take_stamp(&client, INDEX).await.unwrap();
+        let began = Instant::now();
+        let correction = stamped(&client, put("a", "corrected")).await;
+        let after = client.write(INDEX, correction).await.unwrap().commit;
+        sleep(seconds(1)).await;
+        if fault == "election" {
+            restart_log(&cluster).await;
+        } else if fault == "new gateway" {
+            cluster.kill(&client.address);
+            cluster.boot(&client.address);
+            cluster.until_healthy(seconds(60)).await.unwrap();
+        }
+        take_stamp(&client, INDEX).await;
+        let query = StampQuery { ms_ago: began.elapsed().as_millis() as u64 };
+        let told = client.call(|gateway| async move { gateway.stamp(INDEX, query).await }).await.unwrap();
+        assert!((before..after).contains(&told.stamp), "{fault}: {before} {told:?} {after}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_writer_is_told_of_a_commit_that_only_another_gateway_knew_when_its_leader_stopped() {
+    for pause_ms in [0, 10, 20, 30] {
+        let (cluster, client) = loaded(Shape { voters: 3, gateways: 2, ..one_shard() }).await;
+        sleep(seconds(2) + Duration::from_millis(pause_ms)).await;
+        let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+        let (other, leader) = (cluster.clients().remove(1), status.indexes.keyword.leader.unwrap());
+        let before = take_stamp(&client, INDEX).await.unwrap();
+        let began = Instant::now();
+        cluster.kill(&leader.into());
+        let correction = stamped(&client, put("a", "corrected")).await;
+        let after = correction.stamp.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        let query = StampQuery { ms_ago: began.elapsed().as_millis() as u64 };
+        let told = other.call(|gateway| async move { gateway.stamp(INDEX, query).await }).await.unwrap();
+        assert!((before..after).contains(&told.stamp), "{pause_ms}: {before} {told:?} {after}");
     }
 }
 
