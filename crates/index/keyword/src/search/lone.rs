@@ -8,7 +8,7 @@ use std::ops::Range;
 use tidemark_segment::Stopped;
 use zerocopy::FromBytes;
 
-use super::{Run, finalists::WORTH_SCORING, kernels::Kernels, plan::Plan};
+use super::{Run, kernels::Kernels, plan::Plan};
 use crate::{
     bm25,
     encoding::{ones, prefetch},
@@ -17,6 +17,8 @@ use crate::{
 
 /// So many spans come from memory together.
 const SPANS: usize = 16;
+/// Rows are gathered up to this many. Fewer would raise the threshold sooner, but cost more each.
+const WORTH_SCORING: usize = 24;
 /// How many postings ahead a sparse list's tfs are asked for.
 const TFS_AHEAD: usize = 8 * BLOCK;
 

@@ -259,7 +259,7 @@ impl Scatter {
     ) {
         let (mut count, mut place) = (0, 0);
         while let Some(&row) = rows.get(place).filter(|_| lists > 0) {
-            let (number, piece) = window.piece_of(row);
+            let (number, piece) = window.piece_of(kernels, row);
             let ends = &self.ends[number * lists..][..=lists];
             if rows.get(place + MANY_SOUGHT).is_some_and(|row| piece.rows().contains(row)) {
                 let own = rows[place..].iter().take_while(|row| piece.rows().contains(row));

@@ -60,7 +60,10 @@ impl Survivors {
 
     /// Drops the rows from `end` on, which a segment's last quad seems to have.
     pub fn end_at(&mut self, end: u32) {
-        for at in 0..std::mem::take(&mut self.count) {
+        // Rows come piece by piece, so only the last piece's need a look.
+        let last = self.count.checked_sub(1).map(|at| self.chances[at].piece);
+        let kept = self.chances[..self.count].partition_point(|own| Some(own.piece) < last);
+        for at in kept..std::mem::replace(&mut self.count, kept) {
             (self.rows[self.count], self.chances[self.count]) = (self.rows[at], self.chances[at]);
             self.count += usize::from(self.rows[at] < end);
         }

@@ -117,7 +117,7 @@ impl<'a> Swept<'a> {
                 ($sums:expr, $offset:expr) => {
                     let (sums, at) = ($sums, count % kept.len());
                     (kept[at], reaching.offsets[at]) = (sums, $offset);
-                    count += usize::from(kernels.at_least(kernels.most(&sums), need) != 0);
+                    count += usize::from(reaches(kernels, &sums, need));
                 };
             }
             if size_of::<K::Bytes>() == size_of::<Line>() {
@@ -179,6 +179,11 @@ impl<'a> Swept<'a> {
         }
         sums
     }
+}
+
+#[inline(always)]
+fn reaches<K: Kernels>(kernels: K, sums: &[K::Bytes; 8], need: u8) -> bool {
+    kernels.at_least(kernels.most(sums), need) != 0
 }
 
 /// Starts loading some lines of a quad, which need not exist.

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Each window costs some waits for memory, so they are as large as the second-level cache allows.
-const MOST_PIECES: usize = 32;
+const MOST_PIECES: usize = 64;
 const MOST_QUADS: usize = MOST_PIECES * SLOTS;
 const _: () = assert!(GROUP_ROWS == QUAD_ROWS);
 
@@ -40,13 +40,14 @@ pub(super) type Shares = [f32; 16];
 #[derive(Clone, Copy, Default)]
 pub(super) struct Rest(pub [f32; SLOTS]);
 
-#[derive(Default)]
 pub(super) struct Window {
     /// From scores to bounds, and back.
     scale: f32,
     unit: f32,
     /// Its `count` pieces so far, and then the current one.
     pieces: [Piece; MOST_PIECES],
+    /// The first rows of those so far, and then `u32::MAX`.
+    firsts: [u32; MOST_PIECES],
     shares: [Shares; MOST_PIECES],
     count: usize,
     pub quads: usize,
@@ -60,6 +61,24 @@ pub(super) struct Window {
     most_quads: usize,
 }
 
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            scale: 0.0,
+            unit: 0.0,
+            pieces: [Piece::default(); _],
+            firsts: [0; _],
+            shares: [[0.0; _]; _],
+            count: 0,
+            quads: 0,
+            slotted: [0; _],
+            shortest: None,
+            tables: Vec::new(),
+            most_quads: 0,
+        }
+    }
+}
+
 impl Window {
     pub fn begin_search(&mut self) {
         self.most_quads = 1;
@@ -69,6 +88,7 @@ impl Window {
     pub fn begin(&mut self, plan: &Plan<'_>, cut: f32) {
         self.scale = (255.0 / cut).min(MAX_SCALE);
         (self.unit, self.count, self.quads, self.shortest) = (self.scale.recip(), 0, 0, None);
+        self.firsts.fill(u32::MAX);
         self.tables.resize(plan.lists.len(), Table::default());
     }
 
@@ -98,6 +118,7 @@ impl Window {
     #[inline(always)]
     pub fn take(&mut self) {
         self.quads += self.piece().count();
+        self.firsts[self.count] = self.piece().rows().start;
         self.count += 1;
     }
 
@@ -109,9 +130,12 @@ impl Window {
 
     /// The piece that has one of its rows, after its place.
     #[inline(always)]
-    pub fn piece_of(&self, row: u32) -> (usize, Piece) {
-        let place = self.pieces[..self.count].partition_point(|piece| piece.rows().start <= row) - 1;
-        (place, self.pieces[place])
+    pub fn piece_of(&self, kernels: impl Kernels, row: u32) -> (usize, Piece) {
+        let mut begun = 0;
+        for firsts in self.firsts.as_chunks().0 {
+            begun += kernels.below(firsts, row + 1);
+        }
+        (begun - 1, self.pieces[begun - 1])
     }
 
     /// A sketch's, for each slot of the current piece.
@@ -154,17 +178,13 @@ impl Window {
     #[inline(always)]
     pub fn needs(&self, kernels: impl Kernels, rest: &Rest) -> [u8; SLOTS] {
         // This rounds up, but for a thirtieth that is left for the errors of these steps.
-        kernels.whole_parts(&rest.0.map(|rest| 255.97 - rest * (self.scale * (1.0 + MARGIN))))
+        kernels.line(&rest.0, -self.scale * (1.0 + MARGIN), 255.97)
     }
 
     /// How far above the threshold a row with this sum could end, as a score.
     #[inline(always)]
     pub fn slack(&self, sum: u8, rest: f32) -> f32 {
         (f32::from(sum) - 255.0 * (1.0 - MARGIN)) * self.unit + rest * (1.0 + MARGIN)
-    }
-
-    pub fn is_growing(&self) -> bool {
-        self.most_quads < MOST_QUADS
     }
 
     #[inline(always)]

@@ -213,6 +213,25 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
+    fn line(self, values: &[f32; 16], slope: f32, offset: f32) -> [u8; 16] {
+        // SAFETY: the features are present.
+        transmute!(unsafe {
+            let values = _mm512_fmadd_ps(transmute!(*values), _mm512_set1_ps(slope), _mm512_set1_ps(offset));
+            _mm512_cvtepi32_epi8(_mm512_cvttps_epi32(_mm512_max_ps(values, _mm512_setzero_ps())))
+        })
+    }
+
+    #[inline(always)]
+    fn table(self, shares: &Shares, weight: f32) -> Table {
+        // SAFETY: the features are present. What is too large for a whole number becomes the greatest.
+        transmute!(unsafe {
+            let above =
+                _mm512_maskz_fmadd_ps(!1, transmute!(*shares), _mm512_set1_ps(weight), _mm512_set1_ps(1.001));
+            _mm512_cvtusepi32_epi8(_mm512_cvttps_epu32(above))
+        })
+    }
+
+    #[inline(always)]
     fn zeros(self, bytes: &[u8; 16]) -> u16 {
         Avx2.zeros(bytes)
     }
