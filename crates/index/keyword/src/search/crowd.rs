@@ -173,7 +173,7 @@ impl Run<'_> {
         if is_second_search && !plan.crowded.offered.is_empty() {
             finalists.retain(|&row| !plan.crowded.offered.contains(row as usize));
         }
-        if finalists.len() < LEAST_ROWS || plan.groups.is_some() || self.threshold() == 0.0 {
+        if finalists.len() < LEAST_ROWS || self.threshold() == 0.0 {
             return Ok(());
         }
         self.take_each_crowd(plan, finalists)
@@ -197,7 +197,10 @@ impl Run<'_> {
                     if is_full || runs.peek().is_none() && !crowd.rows.is_empty() {
                         let scores = crowd.scores(plan, self.damping);
                         self.spend((64 * crowd.quads.len() + scores.len() / 4) * plan.lists.len())?;
-                        self.offer_crowd(plan, &crowd.rows, scores)?;
+                        match plan.groups {
+                            None => self.offer_crowd(plan, &crowd.rows, scores)?,
+                            Some(_) => others.extend(self.hopeful(plan, &crowd.rows, &scores)),
+                        }
                         crowd.quads.clear();
                         crowd.rows.clear();
                     }
@@ -208,6 +211,15 @@ impl Run<'_> {
         finalists.clear();
         finalists.extend(others);
         Ok(())
+    }
+
+    /// Those of the rows that the ranking might take if they had every group, as their scores assume.
+    fn hopeful(&self, plan: &Plan<'_>, rows: &[u32], scores: &[f32]) -> impl Iterator<Item = u32> + use<> {
+        let (threshold, all) =
+            (self.threshold(), rows.iter().zip(scores).map(|(&row, &score)| Scored { row, score }));
+        let mut hopeful = Vec::from_iter(all.filter(|own| own.score >= threshold));
+        self.ranking.thin(plan.place, &mut hopeful);
+        hopeful.into_iter().map(|own| own.row)
     }
 
     /// The best go first for as long as they lift the threshold, which spares the ranking most of the others.

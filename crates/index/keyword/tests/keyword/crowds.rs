@@ -16,7 +16,10 @@ fn compare_with_one_by_one(are_copies_visible: bool, queries: usize) {
         "w20 w21 ".repeat(127) + &random_text(random, 300, 10),
     ];
     let texts = Vec::from_iter((0..20_000).map(|number| match number % 10 {
-        0..3 => format!("{}{}", originals[0], random_text(random, 3000, 2)),
+        0..3 => {
+            let cited = if number % 7 == 0 { "113 U.S. 410" } else { "410 U.S. 113" };
+            format!("{}{cited} {}", originals[0], random_text(random, 3000, 2))
+        }
         3 => format!("{}{}", originals[1 + number / 10 % 2], random_text(random, 3000, 2)),
         _ => random_text(random, 3000, 10 + number % 60),
     }));
@@ -31,6 +34,9 @@ fn compare_with_one_by_one(are_copies_visible: bool, queries: usize) {
         let words = Vec::from_iter(originals[number % 3].split_whitespace());
         let mut text = words[words.len() - random.random_range(2..14)..].join(" ");
         text += [" w2!", " w700 w1500", " w29!", ""][number % 4];
+        if number % 9 == 0 {
+            text += " 410 U.S. 113";
+        }
         if number % 5 == 0 {
             text += &format!(" \"{} {}\"", words[0], words[1]);
         }

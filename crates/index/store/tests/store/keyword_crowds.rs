@@ -1,5 +1,7 @@
 //! The keyword stage judges few rows of a crowd, and lists the same documents.
 
+use std::cell::Cell;
+
 use tidemark_core::{DocKey, Index};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::StageList;
@@ -73,4 +75,21 @@ fn a_crowd_that_another_index_lacks_is_judged_only_once() {
         history.feed(&store);
         assert_eq!(keys(&search(&store, &history, text, 100).0)[0], key(29_999), "{text}");
     }
+}
+
+/// A search asks whether to stop after every so much work, and testing a row for a citation counts as much as its length.
+#[test]
+fn few_ties_are_tested_for_a_citation_among_words() {
+    let (store, mut history) = with_others();
+    let text = format!("writ of error, 410 U.S. 113{}", " so".repeat(200));
+    history.commit_to_all(CROWD.map(|document| put(document, &text)));
+    history.feed(&store);
+    let search =
+        Search { text: "writ error 410 U.S. 113".into(), candidates: 100, depth: 100, ..Search::default() };
+    let mut request = search.request(history.view(), search.statistics(&store, history.view()).unwrap());
+    (request.dense, request.tokens) = (None, None);
+    let checks = Cell::new(0);
+    let stop = || checks.replace(checks.get() + 1) == u32::MAX;
+    assert_eq!(keys(&store.gather(&request, &stop, &mut |_| ()).unwrap().keyword), first_keys_of_crowd());
+    assert!(checks.get() < 40, "{}", checks.get());
 }
