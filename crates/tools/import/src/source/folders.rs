@@ -41,13 +41,9 @@ impl FolderColumns {
         for folder in folders.into_iter().flatten() {
             columns.near.extend(names(folder).into_iter().map_while(|it| it));
         }
-        // The programs that write tables number their files, or write Parquet.
-        let name = file.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-        if name.contains(|it: char| it.is_ascii_digit()) || name.contains(".parq") {
-            columns.far.extend(
-                [&real_folder, &real_file.with_file_name("")].into_iter().flat_map(|it| names(it)).flatten(),
-            );
-        }
+        columns.far.extend(
+            [&real_folder, &real_file.with_file_name("")].into_iter().flat_map(|it| names(it)).flatten(),
+        );
         Ok(columns)
     }
 

@@ -238,7 +238,6 @@ fn an_ocr_word_under_a_label_that_fills_its_place_is_never_given() {
 }
 
 #[test]
-#[should_panic(expected = "they are taken for line numbers")]
 fn a_bare_list_that_fills_its_page_keeps_its_numbers_if_a_few_rows_are_in_lower_case() {
     let text = |number| if number % 9 == 0 { "letter from the bank" } else { "Letter from the bank to Ann" };
     let row = |it: u32| line(50, 724 - 24 * it, 12, &it.to_string()) + &line(90, 724 - 24 * it, 12, text(it));

@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn the_folders_above_a_file_change_nothing() {
     let root = tempfile::tempdir().unwrap();
-    for folder in ["smb-share:server=nas,share=legal", "Smith v. Jones, No=12", "dt=2024/exports"] {
+    for folder in ["smb-share:server=nas,share=legal", "Smith v. Jones, No=12", "2024/exports"] {
         let folder = root.path().join(folder);
         fs::create_dir_all(&folder).unwrap();
         for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
@@ -145,8 +145,11 @@ fn a_column_above_a_plain_folder_is_never_dropped_unasked() {
 }
 
 #[test]
-#[should_panic(expected = "the column is dropped")]
 fn a_column_above_a_plain_folder_is_not_dropped_for_a_file_with_no_number() {
-    let fields = fields_at("docket=24-1138/day/data.csv", "id,text\na,x\n", &[]);
-    assert_ne!(fields, Ok(json!({})), "the column is dropped");
+    for (name, content) in [("data.csv", "id,text\na,x\n"), ("data.jsonl", r#"{"id": "a", "text": "x"}"#)] {
+        let read = |options| fields_at(&format!("docket=24-1138/day/{name}"), content, options);
+        assert!(read(&[]).unwrap_err().contains("--type docket=text"));
+        assert_eq!(read(&["--type", "docket=text"]), Ok(json!({"docket": "24-1138"})));
+        assert_eq!(read(&["--ignore", "docket"]), Ok(json!({})));
+    }
 }

@@ -405,7 +405,6 @@ fn a_frames_text_under_another_frame_is_never_given() {
 }
 
 #[test]
-#[should_panic(expected = "text under a paragraph's frame is stored")]
 fn text_under_a_frame_that_is_anchored_to_a_paragraph_is_never_given() {
     let frame = |height: u32| {
         let place = r#"w:hAnchor="page" w:vAnchor="text" w:x="2000" w:y="1""#;
@@ -415,6 +414,44 @@ fn text_under_a_frame_that_is_anchored_to_a_paragraph_is_never_given() {
         + &paragraph(&(frame(320) + r#"<w:shd w:fill="000000"/>"#), "")
         + &paragraph("", "Public.");
     assert!(!stores_the_name(&body), "text under a paragraph's frame is stored");
+}
+
+#[test]
+fn a_frames_text_is_given_only_if_a_shaded_frame_is_surely_elsewhere() {
+    let frame = |place: &str| {
+        format!(r#"<w:framePr w:w="2000" w:h="300" w:wrap="around" w:hAnchor="page" {place}/>"#)
+    };
+    let at = |anchor: &str, x: i32, y: i32| format!(r#"w:vAnchor="{anchor}" w:x="{x}" w:y="{y}""#);
+    let aligned = |side: &str| format!(r#"w:vAnchor="text" w:xAlign="{side}" w:y="1""#);
+    let (public, page_break) = (paragraph("", "Public."), r#"<w:p><w:r><w:br w:type="page"/></w:r></w:p>"#);
+    for (name, between, bar, is_shown) in [
+        (at("text", 2000, 1), "", at("text", 6000, 1), true),
+        (at("text", 2000, 1), "", at("text", 2000, 900), true),
+        (at("text", 2000, 1), &public.repeat(3), at("text", 2000, 1), true),
+        (at("text", 2000, 1), &public, at("text", 2000, -230), false),
+        (at("text", 2000, 1), &public, at("page", 2000, 1440), false),
+        (at("page", 2000, 3000), &public, at("page", 2000, 3000), false),
+        (at("page", 2000, 3000), page_break, at("page", 2000, 3000), true),
+        (aligned("center"), "", at("text", 5100, 1), false),
+        (aligned("left"), "", aligned("right"), true),
+    ] {
+        let shaded = paragraph(&(frame(&bar) + r#"<w:shd w:fill="000000"/>"#), "");
+        let body = paragraph(&frame(&name), "Zebulon") + between + &shaded + &public;
+        assert_eq!(stores_the_name(&body), is_shown, "{name} and {bar}");
+    }
+}
+
+#[test]
+fn a_rows_lines_are_broken_between_words_and_by_their_font() {
+    let stores = |own: &str, text: &str, twips| {
+        stores_the_name(&table(&[row(&exactly(twips), &[("", &format!("<w:p>{}</w:p>", run(own, text)))])]))
+    };
+    let line = "The witness today is Mr Zebulon";
+    assert!(stores("", line, 240));
+    for wider in [r#"<w:rFonts w:ascii="Verdana"/>"#, "<w:caps/>", "<w:b/>"] {
+        assert!(!stores(wider, line, 240) && stores(wider, line, 480), "{wider}");
+    }
+    assert!(!stores("", "Commonwealthsman Commonwealthsman CommonwealthZebulon", 480));
 }
 
 #[test]
@@ -463,7 +500,6 @@ fn a_picture_in_front_of_empty_lines_is_taken() {
 }
 
 #[test]
-#[should_panic(expected = "the line that is cut off is stored")]
 fn wide_letters_that_push_a_word_out_of_its_row_are_noticed() {
     let cell = paragraph("", "mmmmm mmmmm mmmmm Zebulon");
     assert!(

@@ -68,15 +68,22 @@ fn is_ruling(column: &[&Word], words: &[Word], canvas: &Canvas) -> bool {
             words.iter().filter(|it| (it.base - number.base).abs() < 0.3 * it.size && it.left > number.right),
         )
     }));
+    let ends_sentence = |line: &[&Word]| {
+        let last = line.iter().max_by(|one, other| one.right.total_cmp(&other.right));
+        last.is_some_and(|it| it.text().trim_end_matches(['"', '”', ')']).ends_with(['.', '?', ';']))
+    };
     let runs_on = |pair: &&[Vec<&Word>]| {
         let start = pair[1].iter().min_by(|one, other| one.left.total_cmp(&other.left));
         pair[0].len() >= PROSE_WORDS
+            && !ends_sentence(&pair[0])
             && start.is_some_and(|it| it.letters[0].text.starts_with(char::is_lowercase))
     };
     let running = lines.windows(2).filter(runs_on).count();
+    // A few rows of a list may begin in lower case too, but those finish no sentence of the row above.
+    let finished = lines.windows(2).filter(runs_on).filter(|pair| ends_sentence(&pair[1])).count();
     let is_prose = 4 * running >= column.len();
     let is_table = (has_heading && !(has_running_head && is_prose)) || 2 * ruled.count() > column.len();
     let is_even = column.windows(2).all(|pair| (pair[1].base - pair[0].base - step).abs() < 0.2 * step);
     let is_paper = column.len() >= RULED_LINES && is_even && height > 0.6 * canvas.bounds.height();
-    is_in_margin && !is_table && (is_prose || (is_paper && (running > 1 || lines.iter().any(Vec::is_empty))))
+    is_in_margin && !is_table && (is_prose || (is_paper && (finished > 1 || lines.iter().any(Vec::is_empty))))
 }

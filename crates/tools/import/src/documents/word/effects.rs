@@ -4,8 +4,9 @@ use roxmltree::Node;
 
 use super::{
     attribute, child, is_on, name,
-    room::{letter_width, points, twips},
+    room::{points, twips},
     styles::Look,
+    widths::Widths,
 };
 
 /// These hide nothing whatever their values, or [styles](super::styles) judges them.
@@ -65,7 +66,7 @@ fn fitted_width(run: Node, fit: Node) -> f32 {
     };
     let runs = run.parent().into_iter().flat_map(|it| it.children()).filter(shares);
     let texts = runs.flat_map(|it| it.children()).filter(|it| name(*it) == "t").filter_map(|it| it.text());
-    texts.flat_map(str::chars).map(letter_width).sum()
+    texts.flat_map(str::chars).map(|it| Widths::USUAL.of_letter(it)).sum()
 }
 
 /// In a run's effects, `alpha` is how much shows through, in thousandths of a percent.

@@ -10,6 +10,7 @@ mod room;
 mod shapes;
 mod styles;
 mod table_parts;
+mod widths;
 
 use std::io::{Cursor, Read};
 

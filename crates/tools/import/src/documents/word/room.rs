@@ -1,8 +1,8 @@
 //! Which paragraphs may be cut off, because their row, text box or frame has a fixed height, or their lines lie on each other.
 //!
-//! No page is laid out. Lines are counted by the usual widths of letters, so a box that is barely too small can pass.
+//! No page is laid out. Lines are broken between words, by the [usual widths](super::widths) of their letters.
 
-use std::iter;
+use std::{iter, ops::Range};
 
 use roxmltree::{Node, NodeId};
 
@@ -39,15 +39,6 @@ pub fn points(written: &str, parts: f32) -> Option<f32> {
 /// An attribute that is in twentieths of a point.
 pub fn twips(node: Node, key: &str) -> Option<f32> {
     points(attribute(node, key)?, 20.0)
-}
-
-/// The usual width of a letter, in shares of the font's size.
-pub fn letter_width(letter: char) -> f32 {
-    match letter {
-        _ if letter.is_uppercase() => 0.66,
-        _ if letter.is_alphanumeric() => 0.47,
-        _ => 0.26,
-    }
 }
 
 /// What is left for text, in points.
@@ -93,6 +84,12 @@ fn fill<'a, 'i>(block: Node<'a, 'i>, styles: &Styles<'a, 'i>, room: &mut Room, c
         }
         _ => block.children().for_each(|inner| fill(inner, styles, room, cut)),
     }
+}
+
+/// That of a paragraph's lines, or of one line for anything else.
+pub fn least_height<'a, 'i>(block: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> f32 {
+    let Lines { count, height, .. } = Lines::of(block, styles, USUAL_WIDTH_POINTS);
+    count * height
 }
 
 /// Whether a paragraph's lines are too low for its letters, or it is pushed off the page.
@@ -225,14 +222,15 @@ impl Lines {
     fn of<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>, width: f32) -> Self {
         let is_own = |run: &Node| run.ancestors().find(|it| name(*it) == "p") == Some(paragraph);
         let Indents { first, start, end } = Indents::of(paragraph, styles);
-        // Where the text ends before each break, as if no line wrapped. Spaces and tabs count once text follows them.
-        let (mut ends, mut place, mut size) = (vec![None], first, None::<f32>);
+        // Where each word begins and ends between one break and the next, as if no line wrapped.
+        let (mut stretches, mut place, mut size) = (vec![Vec::<Range<f32>>::new()], first, None::<f32>);
+        let mut is_in_word = false;
         let (mut stop, mut last_stop, mut span) = (0.0, 0.0_f32, None);
         for run in paragraph.descendants().filter(|it| name(*it) == "r").filter(is_own) {
             for part in run.children() {
                 match (name(part), part.text()) {
                     ("br" | "cr", _) => {
-                        ends.push(None);
+                        stretches.push(Vec::new());
                         place = start;
                     }
                     ("tab", _) => match next_stop(paragraph, styles, place) {
@@ -242,16 +240,21 @@ impl Lines {
                     },
                     ("t", Some(text)) => {
                         let own = styles.font_size(run, paragraph);
-                        if !text.trim().is_empty() {
-                            let width = styles.width(run, paragraph, text.trim_end());
-                            *ends.last_mut().expect("it has one") = Some(place + width);
-                            last_stop = last_stop.max(stop);
-                            let blank = &text[..text.len() - text.trim_start().len()];
-                            let own = (place + styles.width(run, paragraph, blank), place + width);
-                            let (from, to) = span.unwrap_or(own);
-                            span = Some((own.0.min(from), own.1.max(to)));
+                        let measure = styles.measure(run, paragraph);
+                        let words = stretches.last_mut().expect("it has one");
+                        for piece in text.split_inclusive([' ', '-', '–', '—']) {
+                            let word = place..place + measure(piece.trim_end());
+                            if !piece.trim().is_empty() {
+                                let (from, to) = span.unwrap_or((word.start, word.end));
+                                (span, last_stop) =
+                                    (Some((word.start.min(from), word.end.max(to))), last_stop.max(stop));
+                                // A word may go on in the next run.
+                                let begun = words.pop_if(|last| is_in_word && last.end == word.start);
+                                words.push(begun.map_or(word.start, |it| it.start)..word.end);
+                            }
+                            is_in_word = !piece.ends_with([' ', '-', '–', '—']);
+                            place += measure(piece);
                         }
-                        place += styles.width(run, paragraph, text);
                         size = size
                             .into_iter()
                             .chain(text.contains(char::is_alphanumeric).then_some(own))
@@ -262,9 +265,7 @@ impl Lines {
             }
         }
         // Breaks at its end hide nothing.
-        while ends.len() > 1 && ends.last() == Some(&None) {
-            ends.pop();
-        }
+        while stretches.len() > 1 && stretches.pop_if(|it| it.is_empty()).is_some() {}
         let size =
             size.unwrap_or_else(|| styles.font_size(child(paragraph, "pPr").unwrap_or(paragraph), paragraph));
         let height = match (
@@ -277,9 +278,24 @@ impl Lines {
             // 240 is single spacing.
             (Some(line), _) => LINE * size * line / 12.0,
         };
-        let lines = |place: f32| ((place - start) / (width - start - end).max(size)).ceil().max(1.0);
-        Self { count: ends.iter().map(|it| it.map_or(1.0, lines)).sum(), height, size, last_stop, span }
+        let line = start..(width - end).max(start + size);
+        Self { count: stretches.iter().map(|it| wrapped(it, &line)).sum(), height, size, last_stop, span }
     }
+}
+
+/// How many lines these words take. A word that is longer than a line is broken anywhere.
+fn wrapped(words: &[Range<f32>], line: &Range<f32>) -> f32 {
+    let (mut count, mut shift, width) = (1.0, 0.0, line.end - line.start);
+    for (place, word) in words.iter().enumerate() {
+        if word.end - shift > line.end && (place > 0 || word.start > line.end) {
+            (count, shift) = (count + 1.0, word.start - line.start);
+        }
+        let further = ((word.end - shift - line.end) / width).ceil();
+        if further > 0.0 {
+            (count, shift) = (count + further, shift + further * width);
+        }
+    }
+    count
 }
 
 /// A cell's margin on one side, which may have two names.

@@ -4,7 +4,7 @@ use roxmltree::Node;
 
 use super::{
     attribute, child, name,
-    room::{points, twips},
+    room::{least_height, points, twips},
     styles::{Styles, colour},
 };
 use crate::documents::Colour;
@@ -12,6 +12,9 @@ use crate::documents::Colour;
 /// A thinner shape or stroke is a line.
 const THIN_POINTS: f64 = 4.0;
 const UNITS_PER_POINT: f64 = 12_700.0;
+/// The most height of a page, and the usual width of its text.
+const PAGE_POINTS: f32 = 1008.0;
+const TEXT_POINTS: f32 = 468.0;
 /// Those of Word's older way to draw.
 const OLD_SHAPES: [&str; 7] = ["shape", "rect", "roundrect", "oval", "polyline", "line", "image"];
 
@@ -88,20 +91,11 @@ impl Fill {
 pub fn is_covering_frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> bool {
     let wrap = styles.paragraph_properties(paragraph).find_map(|it| attribute(child(it, "framePr")?, "wrap"));
     if !matches!(wrap, Some("none" | "through")) {
-        return place_of_frame(paragraph, styles).is_some_and(|own| {
-            let meets = |other: Place| {
-                let overlaps = |side: usize| {
-                    let ([start, length], [other_start, other_length]) = (own.spans[side], other.spans[side]);
-                    (start + length).min(other_start + other_length) - start.max(other_start)
-                        > THIN_POINTS as f32
-                };
-                other != own && other.anchors == own.anchors && overlaps(0) && overlaps(1)
-            };
-            let framed = paragraph.parent().into_iter().flat_map(|it| it.children());
-            let worded = framed.filter(|it| name(*it) == "p" && it.descendants().any(|it| name(it) == "t"));
-            // Text flows around this frame, but other frames do not.
+        // Text flows around this frame, but other frames do not.
+        return Place::of(paragraph, styles).is_some_and(|own| {
             !styles.paints(paragraph).is_empty()
-                && worded.filter_map(|it| place_of_frame(it, styles)).any(meets)
+                && (own.meets_words(paragraph.prev_siblings(), true, styles)
+                    || own.meets_words(paragraph.next_siblings(), false, styles))
         });
     }
     let is_behind = is_in_margin(paragraph);
@@ -110,21 +104,79 @@ pub fn is_covering_frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i
     styles.paints(paragraph).iter().any(|it| !is_behind || it.is_dark()) || (!is_behind && has_picture())
 }
 
-/// Paragraphs with the same place share a frame.
+/// Neighbours with the same place share a frame.
 #[derive(PartialEq)]
 struct Place<'a> {
+    /// These are each across the page, and down it.
     anchors: [Option<&'a str>; 2],
-    /// Its start and length in points, across the page and down it.
+    /// It is at a side or in the middle, whatever its start.
+    alignments: [Option<&'a str>; 2],
+    /// Its start and length in points.
     spans: [[f32; 2]; 2],
 }
 
-/// Nothing, unless it is framed at a fixed height on its page.
-fn place_of_frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Option<Place<'a>> {
-    let frame = styles.paragraph_properties(paragraph).find_map(|it| child(it, "framePr"))?;
-    let anchors = ["hAnchor", "vAnchor"].map(|it| attribute(frame, it));
-    let length = |key, least: f32| twips(frame, key).unwrap_or(0.0).max(least);
-    let spans = [[twips(frame, "x")?, length("w", 36.0)], [twips(frame, "y")?, length("h", 12.0)]];
-    (anchors[1] != Some("text")).then_some(Place { anchors, spans })
+impl<'a> Place<'a> {
+    /// Nothing, unless the paragraph is framed. The frame of a large first letter is part of its text.
+    fn of<'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Option<Self> {
+        let frame = styles.paragraph_properties(paragraph).find_map(|it| child(it, "framePr"))?;
+        let length = |key, least: f32| twips(frame, key).unwrap_or(0.0).max(least);
+        let start = |key| twips(frame, key).unwrap_or(0.0);
+        attribute(frame, "dropCap").is_none_or(|it| it == "none").then(|| Self {
+            anchors: ["hAnchor", "vAnchor"].map(|it| attribute(frame, it)),
+            alignments: ["xAlign", "yAlign"].map(|it| attribute(frame, it)),
+            spans: [[start("x"), length("w", 36.0)], [start("y"), length("h", 12.0)]],
+        })
+    }
+
+    /// Whether it may lie on a frame with words, among its paragraph and those that stand before or after that on its page.
+    fn meets_words<'i>(
+        &self,
+        blocks: impl Iterator<Item = Node<'a, 'i>>,
+        is_before: bool,
+        styles: &Styles<'a, 'i>,
+    ) -> bool
+    where
+        'i: 'a,
+    {
+        let (mut is_own, mut between) = (true, 0.0);
+        for block in blocks.filter(|it| ["p", "tbl", "sdt"].contains(&name(*it))) {
+            let Some(other) = Self::of(block, styles) else {
+                (is_own, between) = (false, between + least_height(block, styles));
+                let ends_page = |it: Node| name(it) == "br" && attribute(it, "type") == Some("page");
+                if between > PAGE_POINTS || block.descendants().any(ends_page) {
+                    return false;
+                }
+                continue;
+            };
+            is_own &= other == *self;
+            let (upper, lower) = if is_before { (&other, self) } else { (self, &other) };
+            if !is_own && block.descendants().any(|it| name(it) == "t") && upper.may_meet(lower, between) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Only frames that are measured from the same edge can be told to be apart. The text `between` them has at least that height.
+    fn may_meet(&self, later: &Self, between: f32) -> bool {
+        let is_apart = |side: usize| {
+            let ([start, length], [other_start, other_length]) = (self.spans[side], later.spans[side]);
+            match (self.alignments[side], later.alignments[side]) {
+                _ if self.anchors[side] != later.anchors[side] => false,
+                // Each hangs from the next paragraph that has no frame.
+                (None, None) if side == 1 && self.anchors[1] == Some("text") && between > 0.0 => {
+                    start + length - (other_start + between) <= THIN_POINTS as f32
+                }
+                (None, None) => {
+                    (start + length).min(other_start + other_length) - start.max(other_start)
+                        <= THIN_POINTS as f32
+                }
+                (Some(own), Some(other)) => own != other && length + other_length <= TEXT_POINTS * 2.0 / 3.0,
+                _ => false,
+            }
+        };
+        !is_apart(0) && !is_apart(1)
+    }
 }
 
 /// The area in square points of what shows something that is not read: a picture, a chart, a diagram or an embedded file.

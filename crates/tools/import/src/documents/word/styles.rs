@@ -6,10 +6,11 @@ use roxmltree::Node;
 
 use super::{
     attribute, child, effects, is_on, name,
-    room::{letter_width, points, twips},
+    room::{points, twips},
     shapes::Fill,
     table_parts::Places,
     value,
+    widths::Widths,
 };
 use crate::{documents::Colour, source::markup::Font};
 
@@ -17,9 +18,6 @@ use crate::{documents::Colour, source::markup::Font};
 const MOST_ANCESTORS: usize = 32;
 /// Nobody reads smaller type.
 const LEAST_POINTS: f32 = 3.0;
-/// Parts of the names of fonts whose letters are all of one width, and that width in shares of the size.
-const TYPEWRITERS: [&str; 4] = ["courier", "consol", "mono", "typewriter"];
-const TYPEWRITER_WIDTH: f32 = 0.6;
 
 pub struct Styles<'a, 'i> {
     by_id: HashMap<&'a str, Node<'a, 'i>>,
@@ -131,16 +129,22 @@ impl<'a, 'i> Styles<'a, 'i> {
         size(&self.run_properties(run, paragraph))
     }
 
-    /// The usual width of some of a run's text, in points.
-    pub fn width(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>, text: &str) -> f32 {
+    /// Gives the usual width of some of a run's text, in points.
+    pub fn measure(&self, run: Node<'a, 'i>, paragraph: Node<'a, 'i>) -> impl Fn(&str) -> f32 + use<> {
         let properties = self.run_properties(run, paragraph);
-        let font = font_name(&properties).unwrap_or_default();
-        let is_typed = font
-            .split(' ')
-            .any(|word| word != "monotype" && TYPEWRITERS.iter().any(|it| word.starts_with(it)));
+        let has = |wanted| properties.iter().find_map(|it| child(*it, wanted)).is_some_and(is_on);
+        // Most themes have Calibri.
+        let font = properties.iter().filter_map(|it| child(*it, "rFonts")).find_map(|fonts| {
+            attribute(fonts, "asciiTheme").map(|_| "calibri").or(attribute(fonts, "ascii"))
+        });
+        let (widths, is_in_capitals) =
+            (Widths::of(&font.unwrap_or("times").to_lowercase(), has("b")), has("caps"));
         let size = size(&properties) * effects::scale(&properties);
         let gap = properties.iter().find_map(|it| twips(child(*it, "spacing")?, "val")).unwrap_or(0.0);
-        text.chars().map(|it| gap + size * if is_typed { TYPEWRITER_WIDTH } else { letter_width(it) }).sum()
+        move |text| {
+            let shown = text.chars().map(|it| if is_in_capitals { it.to_ascii_uppercase() } else { it });
+            shown.map(|it| gap + size * widths.of_letter(it)).sum()
+        }
     }
 
     /// Whether it is marked as hidden, which unlike white or tiny text takes no room.
