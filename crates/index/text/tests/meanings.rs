@@ -400,24 +400,42 @@ fn a_statute_is_found_where_a_supplement_stands_before_its_title() {
 }
 
 #[test]
-#[should_panic = "finds"]
-fn the_words_that_a_caption_has_in_parentheses_match_nothing_by_themselves() {
-    let cases =
-        [("Romer v. California (Two Judgments)", "Romer v. California", "Two judgments were entered")];
+fn no_word_of_a_caption_matches_by_itself() {
+    let cases = [
+        ("Romer v. California (Two Judgments)", "Romer v. California", "Two judgments were entered"),
+        ("Romer v. California (two cases)", "Romer v. California", "Two cases were heard"),
+        ("Citizens to Preserve Overton Park v. Volpe", "Overton Park, Inc. v. Volpe", "Citizens may vote"),
+        ("Schlesinger v. Reservists Comm. to Stop the War", "Schlesinger v. Reservists", "Stop the war"),
+        (
+            "Carnegie Steel Co. (Limited) v. Cambria Iron Co.",
+            "Carnegie Steel Co. v. Cambria",
+            "A limited steel tax",
+        ),
+        ("Credit Suisse (USA) LLC v. Billing", "Credit Suisse (USA) LLC v. Billing", "Credit in the USA"),
+        ("Hammer v. Amazon.com", "Hammer v. Amazon.com", "example.com"),
+        ("Romer v. California (Two Cases) custody", "Romer v. California | In custody", "Two cases"),
+        ("Romer v. California (Juveniles in custody)", "In custody | Juveniles", "Two cases"),
+        ("Custody (Romer v. California)", "Romer v. California | In custody", "Two cases"),
+    ];
     Level::L8.apply(|| assert_matches(&cases, false));
 }
 
 #[test]
-#[should_panic = "finds"]
 fn a_page_mark_is_no_volume() {
-    let cases =
-        [("384 U.S. 1", "See 384 U. S. 1", "In Stahl v. Ohio, 424 *384 U. S. 1 (1976), we upheld it")];
-    Level::L8.apply(|| assert_matches(&cases, false));
-}
-
-#[test]
-#[should_panic(expected = "finds Citizens may vote")]
-fn a_name_goes_on_past_a_to() {
-    let name = "Citizens to Preserve Overton Park v. Volpe";
-    Level::L8.apply(|| assert_matches(&[(name, name, "Citizens may vote")], false));
+    let marked = "In Stahl v. Ohio, 424 *384 U. S. 1 (1976), we upheld it";
+    for text in ["384 U.S. 1", "\"384 U.S. 1\"", "384 U.S. 1 /p upheld", "privacy OR 384 U.S. 1"] {
+        let exact = || Query::parse(text, Syntax::Legal).unwrap().with_true_volumes();
+        let query = Level::L8.apply(exact).unwrap();
+        for other in [marked, "Stahl, 424 [384] U.S. 1, upheld it"] {
+            assert!(!query.matches(other), "{text} finds {other}");
+        }
+        for citing in
+            ["384 U. S. 1", "**384 U.S. 1**", "*Harlow v. Venn, *384 U.S. 1", "at 12. 384 *7 U.S. 1"]
+        {
+            assert!(query.matches(&format!("See {citing}, which upheld it.")), "{text} misses {citing}");
+        }
+        assert!(query.matches(&format!("{marked}. See 384 U.S. 1.")));
+        assert_eq!(Level::L7.apply(exact), None);
+    }
+    assert_eq!(Level::L8.apply(|| Query::parse("privacy", Syntax::Legal).unwrap().with_true_volumes()), None);
 }

@@ -62,6 +62,19 @@ impl Reading {
         }
         Some(meant)
     }
+
+    /// The same, with [no page mark for a volume](Query::with_true_volumes), if that differs.
+    pub fn with_true_volumes(&self) -> Option<Self> {
+        let mut exact = Self { query: self.query.with_true_volumes()?.into(), legal: self.legal.clone() };
+        if let Some(Legal { citing: Citing::Some(citing), .. }) = exact.legal.as_deref_mut() {
+            *citing = true_volumes(std::mem::take(citing));
+        }
+        Some(exact)
+    }
+}
+
+pub fn true_volumes(query: Query) -> Query {
+    query.with_true_volumes().unwrap_or(query)
 }
 
 /// What the legal ranking reads in a search's text.
@@ -106,7 +119,8 @@ impl Legal {
 
     /// The same for all those forms, however many they are.
     pub fn parallel_queries(&self, cases: &[Case]) -> Vec<Query> {
-        self.parallel_citations(cases).chunks(CITATIONS_IN_A_QUERY).filter_map(Query::of_citations).collect()
+        let all = self.parallel_citations(cases);
+        all.chunks(CITATIONS_IN_A_QUERY).filter_map(Query::of_citations).map(true_volumes).collect()
     }
 
     /// A query with operators says itself what to find.

@@ -12,7 +12,7 @@ mod wordless;
 pub use cursor::{Cursors, Place};
 pub use exhaustive::{Commonest, Exhaustive};
 pub use fields::with_field_queries;
-pub use legal::{Legal, Reading, Tiers, named_cases};
+pub use legal::{Legal, Reading, Tiers, named_cases, true_volumes};
 pub use merge::{Merged, Order, Ranked, first_depth, likely_hits};
 pub use plan::{
     Plan, check_new_filter, check_timeout, checked_filter, ordered_filter, parse_query, split_fields,

@@ -283,15 +283,16 @@ impl Plan {
         let mut counted = None;
         if let Some(written) =
             reading.as_mut().filter(|_| exhaustive.is_some() || began_as_meant == Some(true))
-            && let Some(meant) = written.as_meant(text, syntax, manner, since.is_some())
         {
+            let meant = written.as_meant(text, syntax, manner, since.is_some());
             // Written out with its operators, a caption would have no name to mean.
-            if written.query.binds() {
+            if meant.is_some() && written.query.binds() {
                 understood = Some(text.into());
             }
-            match began_as_meant {
-                Some(false) => counted = Some(meant),
-                _ => (*written, cursors) = (meant, cursors_if(true)),
+            match (meant.as_ref().unwrap_or(written).with_true_volumes().or(meant), began_as_meant) {
+                (None, _) => {}
+                (meant, Some(false)) => counted = meant,
+                (Some(meant), _) => (*written, cursors) = (meant, cursors_if(true)),
             }
         }
         exhaustive.iter_mut().for_each(|exhaustive| exhaustive.counted = counted.take());

@@ -91,6 +91,11 @@ impl<'a> Spoken<'a> {
         SMALL_WORDS.contains(&&*self.text)
     }
 
+    /// As the second words of `Amazon.com` and `Columbia/hca` are.
+    pub fn is_attached(&self) -> bool {
+        ["/", "."].contains(&self.gap)
+    }
+
     fn is_versus(&self) -> bool {
         VERSUS.contains(&&*self.text) && !self.is_initial_v
     }
@@ -177,15 +182,27 @@ impl Naming {
             Some((&all[..length - usize::from(is_dated)], dated_end(text, all.last()?.place.end)))
         };
         let versus = |at: usize| {
-            let before = words[..=at].windows(2).rev().map(|pair| (&pair[0], pair[1].begins_anew()));
-            let first = &words[at - party_length(text, before)..at];
+            // The party of `Carnegie Steel Co. (Limited) v. Cambria` stands before the parenthesis.
+            let remark = words[..at]
+                .iter()
+                .rev()
+                .take(MOST_PARTY_WORDS)
+                .take_while(|it| it.has_capital() || it.is_small());
+            let has_remark = words[at].gap.contains(')') && reads_whole_names();
+            let end =
+                at - remark.filter(|_| has_remark).position(|it| it.gap.contains('(')).map_or(0, |it| it + 1);
+            let before = words[..=end].windows(2).enumerate().rev();
+            let before = before
+                .map(|(place, pair)| (&pair[0], pair[1].begins_anew() && (end == at || place + 1 < end)));
+            let first = &words[end - party_length(text, before)..end];
             // Prose has `federal versus state law`.
             let is_name = words[at].text == "v" || first.iter().any(Spoken::has_capital);
             if !is_name || (first.last()?.is_in(DIVISIONS) && !words.get(at + 1)?.gap.starts_with(". ")) {
                 return None;
             }
+            let start = end - first.len();
             let (second, end) = after(at + 1)?;
-            let typed = typed(&words[at - first.len()..=at + second.len()]);
+            let typed = typed(&words[start..=at + second.len()]);
             Some(Self {
                 form: Form::Versus(party(first), party(second)),
                 place: first[0].place.start..end,

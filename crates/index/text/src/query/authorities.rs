@@ -3,6 +3,7 @@
 mod meaning;
 mod name_patterns;
 mod references;
+mod volumes;
 
 pub use meaning::Meaning;
 use references::Mentions;

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     error::{check_at_most, not_found},
-    ranking::{Plan, Ranked},
+    ranking::{Plan, Ranked, true_volumes},
     view::Failure,
 };
 
@@ -205,9 +205,9 @@ fn aim_at_citing(plan: &mut Plan, citations: &[&str], citing: Query) {
     plan.snippets =
         plan.snippets.as_deref().map(|it| Arc::new(narrowed(Some(it)).quoting_as(it).quoting_citations()));
     if let Some(counted) = plan.exhaustive.as_mut().and_then(|wanted| wanted.counted.as_mut()) {
-        counted.query = Arc::new(narrowed(Some(&counted.query)));
+        counted.query = Arc::new(true_volumes(narrowed(Some(&counted.query))));
     }
-    plan.query = Some(Arc::new(narrowed(plan.query.as_deref())));
+    plan.query = Some(Arc::new(true_volumes(narrowed(plan.query.as_deref()))));
     // A filing with one of them as its own is the case, a copy of it or an order on its page, and has it in its caption.
     let own = |citation: &&str| FieldQuery {
         name: FieldName::Citation,

@@ -26,6 +26,9 @@ const MOST_WORDS_IN_A_NAME: usize = 16;
 /// The words in lower case that a caption may have between its capitalised ones, or at its end.
 const CAPTION_LINKS: &str =
     "a al an and ante as at by et etc for her his in of on post supra the through to ux";
+const FURTHER_LINKS: &str = "against from its their with";
+/// As in `(two cases)`.
+const COUNTS_OF_CASES: &str = "two three four five six seven eight nine ten cases judgments";
 
 pub struct Meaning {
     /// It scores each filing as the query does.
@@ -143,6 +146,32 @@ fn caption_length<'a>(side: impl Iterator<Item = (&'a Spoken<'a>, &'a str)>, is_
     if is_one || run.iter().any(|(_, gap)| gap.contains(',')) { run.len() } else { 0 }
 }
 
+/// The same from level 8 on, where capitals show a caption with no comma: `Citizens to Preserve`, `(Two Cases)`, `Amazon.com`.
+///
+/// A parenthesis counts whole or not at all. `signs` open and close one, as seen from the name.
+fn capitalised_length<'a>(side: impl Iterator<Item = (&'a Spoken<'a>, &'a str)>, signs: [char; 2]) -> usize {
+    let is_in = |list: &str, word: &Spoken<'_>| list.split(' ').any(|it| it == word.text);
+    let (mut length, mut all, mut is_open) = (0, 0, false);
+    for (count, (word, gap)) in side.enumerate() {
+        if gap.contains(signs[1]) && !std::mem::take(&mut is_open) {
+            return count;
+        }
+        length = if is_open { length } else { count };
+        is_open |= gap.contains(signs[0]);
+        let goes_on = word.has_capital()
+            || word.is_small()
+            || is_in(CAPTION_LINKS, word)
+            || is_in(FURTHER_LINKS, word)
+            || word.is_attached()
+            || (is_open && is_in(COUNTS_OF_CASES, word));
+        if !goes_on || gap.contains([';', ':', '?']) {
+            return length;
+        }
+        all = count + 1;
+    }
+    all
+}
+
 /// The name's place, with the rest of its caption and a short form's `supra, at 444`.
 fn widened(text: &str, words: &[Spoken<'_>], name: &Range<usize>) -> Range<usize> {
     let [first, end] = [name.start, name.end].map(|at| words.partition_point(|word| word.place.start < at));
@@ -153,14 +182,15 @@ fn widened(text: &str, words: &[Spoken<'_>], name: &Range<usize>) -> Range<usize
     let before =
         caption_length(words[..=first].windows(2).rev().map(|pair| (&pair[0], gap(pair))), is_caption);
     let after = caption_length(words[end - 1..].windows(2).map(|pair| (&pair[1], gap(pair))), is_caption);
-    let (first, last) = (first - before, end - 1 + after);
-    // No party is told by the `De` of `De Jonge` or by its `et al.`, but nor are those a subject.
-    let is_own = |word: &Spoken<'_>, pair: &[Spoken<'_>]| {
-        word.is_small() && !pair[1].begins_anew() && reads_whole_names()
-    };
-    let before = words[..=first].windows(2).rev().take_while(|pair| is_own(&pair[0], pair)).count();
-    let after = words[last..].windows(2).take_while(|pair| is_own(&pair[1], pair)).count();
-    words[first - before].place.start..name.end.max(words[last + after].place.end)
+    let (mut first, mut last) = (first - before, end - 1 + after);
+    if reads_whole_names() {
+        let earlier = words[..=first].windows(2).rev().map(|pair| (&pair[0], gap(pair)));
+        let later = words[last..].windows(2).map(|pair| (&pair[1], gap(pair)));
+        let (before, after) =
+            (capitalised_length(earlier, [')', '(']), capitalised_length(later, ['(', ')']));
+        (first, last) = (first - before, last + after);
+    }
+    words[first].place.start..name.end.max(words[last].place.end)
 }
 
 /// The places of the text's cases, with all that goes with them.

@@ -79,7 +79,7 @@ impl<'t> NamePatterns<'t> {
         })
     }
 
-    fn slot(&mut self, spellings: &[impl AsRef<str>], is_needed: bool) -> Slot {
+    pub fn slot(&mut self, spellings: &[impl AsRef<str>], is_needed: bool) -> Slot {
         let ids = spellings.iter().map(|it| it.as_ref().split(' ').map(|word| self.id(word)).collect());
         Slot { spellings: ids.chain((!is_needed).then(Vec::new)).collect(), ..Slot::default() }
     }
