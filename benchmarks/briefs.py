@@ -8,8 +8,9 @@
 
 Each opinion since 1985 in that quarter of the ids is sent whole, as a draft. Regular expressions pick the
 quotations that a citation of the U.S. Reports follows at once, and the Justices are taken to quote and cite
-rightly. So a slip of theirs, or of the scanned text, counts against the product. It shares no code with the
-product. The rules were tuned on quarters 1 and 2, so report on another.
+rightly. So a slip of theirs, or of the scanned text, counts against the product, except in the line for
+verbatim quotations. It shares no code with the product.
+The rules were tuned on quarters 1 and 2, so report on another.
 """
 
 import argparse
@@ -87,6 +88,7 @@ class Reports:
                 for volume, page in re.findall(r"(\d+) U\.S\. (\d+)", "; ".join(case.citations)):
                     self.at[int(volume), int(page)].append(case)
         self.first_pages = sorted(self.at)
+        self.by_id = {it.id: it for it in self.cases}
 
     def holding(self, volume: int, page: int) -> tuple[int, int]:
         return self.first_pages[bisect.bisect_right(self.first_pages, (volume, page)) - 1]
@@ -128,11 +130,26 @@ def post(url: str, route: str, body: Json) -> Json:
 
 def finding(answer: Json, start: int, end: int) -> tuple[Json, Json]:
     """The citation and the quotation that have the middle of these code points, or blanks."""
-    for citation in answer["citations"]:
-        for quotation in filter(None, [citation["quotation"], *citation.get("other_quotations", [])]):
-            if quotation["start"] <= (start + end) // 2 < quotation["end"]:
-                return citation, quotation
-    return {}, {}
+    pairs = [
+        (citation, quotation)
+        for citation in answer["citations"]
+        for quotation in filter(None, [citation["quotation"], *citation.get("other_quotations", [])])
+        if quotation["start"] <= (start + end) // 2 < quotation["end"]
+    ]
+    # One that runs over a page's foot has the places of the footnotes' own within it.
+    return min(pairs, key=lambda it: it[1]["end"] - it[1]["start"], default=({}, {}))
+
+
+def plainly(text: str) -> str:
+    """Its letters and digits, less page marks and footnotes' calls."""
+    return re.sub(r"\*\d+|\[\d+\]|[^a-z0-9]", "", text.lower())
+
+
+def is_misquoted(words: str, remarks: str, case: str) -> bool:
+    """Whether the case lacks a run of the words between brackets and ellipses, with no excuse such as `(cleaned up)`."""
+    runs = re.split(r"\S*\[[^]]*\]\S*|(?:\.\s*){3,}|…", words)
+    is_excused = "——————" in words or re.search(r"omitted|cleaned up", words + remarks)
+    return not is_excused and any(plainly(run) not in case for run in runs)
 
 
 def listed(answer: Json, start: int, end: int) -> list[Json]:
@@ -142,6 +159,9 @@ def listed(answer: Json, start: int, end: int) -> list[Json]:
 
 def changed(words: str, rng: random.Random) -> tuple[str, str] | None:
     """Replaces, inflects, adds or drops one word, which is not in or beside brackets or an ellipsis."""
+    # The footnotes and the running head of a page are no part of a quotation that goes on after them.
+    if "——————" in words:
+        return None
     free = re.sub(r"\[[^]]*\]|\*\d+|(\.\s*){3,}", lambda it: "#" * len(it[0]), words)
     places = list(re.finditer(r"(?<=[a-z,] )[a-z]+(?=,? [a-z])", free))
     if not places:
@@ -201,6 +221,9 @@ class Trial:
                 else "neither"
             )
             self.note("quotations found", is_found, *about, is_wanted=True)
+            cases = "|".join(plainly(self.reports.by_id[id].text) for id in it.ids)
+            if not is_misquoted(words, text[it.end : it.pin[1] + 150], cases):
+                self.note("verbatim quotations found", is_found, *about, is_wanted=True)
             for name in [f"  with {kind}", f"  cited in the form {it.form}"]:
                 self.counts[f"quotations found,{name}"][is_found] += 1
             if is_found:
@@ -211,7 +234,9 @@ class Trial:
             if cases := self.reports.at.get((int(full["volume"]), int(full["first"]))):
                 start, end = full.span("citation")
                 own = [it for it in answer["citations"] if it["start"] <= start < it["end"]]
-                is_found = any(it["status"] == "found" for it in own) and not listed(answer, start, end)
+                is_found = any(it["status"] == "found" for it in own) and not any(
+                    it.get("reason") != "part" for it in listed(answer, start, end)
+                )
                 about = [
                     " ".join(text[max(0, full.start() - 70) : end].split()),
                     cases[0].title,
@@ -224,8 +249,10 @@ class Trial:
                 citation["title"],
             ]
             if citation["id"]:
+                is_in_doubt = "name_in_doubt" in citation
+                self.note("real citations whose name is in doubt", is_in_doubt, *about)
                 faults = {
-                    "another name": citation["status"] == "name_differs",
+                    "another name": citation["status"] == "name_differs" and not is_in_doubt,
                     "no such page": "pin" in citation,
                     "another year": "other_year" in citation,
                 }
@@ -234,6 +261,8 @@ class Trial:
                     self.note(f"real citations called faulty, for {fault}", has_it, *about)
                 parts = listed(answer, citation["start"], citation["end"])
                 self.counts["real citations with a part that is listed"][bool(parts)] += 1
+                is_anothers = any(it.get("reason") == "part" for it in parts)
+                self.note("real citations listed as another opinion's", is_anothers, *about)
 
     def with_a_changed_word(self, text: str, quotations: list[Quotation]) -> None:
         ways = [(it, new) for it in quotations if (new := changed(text[it.start : it.end], self.rng))]
@@ -241,7 +270,10 @@ class Trial:
         answer = self.check(draft)
         for (it, (way, words)), place in zip(ways, places, strict=True):
             quotation = finding(answer, *place)[1]
-            is_found = quotation.get("status") == "found"
+            is_found = quotation.get("status") == "found" and quotation["start"] >= place[0] - 2
+            if is_found and plainly(words) == plainly(quotation["source"]["text"]):
+                self.note("changed quotations that the case has too", True, words, text[it.start : it.end])
+                continue
             self.note("changed quotations found", is_found, way, words, text[it.start : it.end], quotation)
             self.note("changed quotations shown the true words", "source" in quotation, words, is_wanted=True)
 
@@ -376,8 +408,8 @@ def main() -> None:
     for name, counts in sorted(trial.counts.items()):
         print(f"{trial.share(name):>8.2%} {counts[True]:>6,} of {counts.total():>6,} {name}")
     sys.exit(
-        trial.share("quotations found") < 0.9
-        or trial.share("changed quotations found") >= 0.01
+        trial.share("verbatim quotations found") < 0.9
+        or trial.share("changed quotations found") > 0
         or trial.share("invented citations found") > 0
         or trial.share("full citations found, with their names") < 0.95
         or trial.share("real citations called faulty") >= 0.01

@@ -82,7 +82,7 @@ def test_a_dropped_file_is_checked_unless_it_is_not_text(page):
     drop(
         page,
         "draft.txt",
-        "<b>Bold</b> is text. “No officer should escape.” Harlow v. Venn, 512 U.S. 100, 102.",
+        "<b>Bold</b> is text. “No officer should escape.” Harlow v. Venn, 512 U.S. 100, 102 (dissent).",
     )
     expect(notes(page)).to_have_text(["Quoted at 102, in a dissent", "Found: Harlow v. Venn"])
     expect(page.locator("#findings article")).to_contain_text("<b>Bold</b>")

@@ -53,12 +53,15 @@ class Citation:
     """`wrong`, if the case has no such page."""
     other_year: int | None = None
     """The filing's year, if the draft's is more than one off."""
+    name_in_doubt: bool = False
+    """With `name_differs`: the name resembles the title, so it is no fault, and `unchecked` lists it."""
 
     @property
     def has_fault(self) -> bool:
         """False does not mean that all of it was tested. The answer's `unchecked` lists what was not."""
         is_misquoted = self.quotation is not None and self.quotation.has_fault
-        return self.status != "found" or self.pin == "wrong" or self.other_year is not None or is_misquoted
+        is_unfound = self.status != "found" and not self.name_in_doubt
+        return is_unfound or self.pin == "wrong" or self.other_year is not None or is_misquoted
 
     @classmethod
     def from_json(cls, citation: dict[str, Any]) -> "Citation":
@@ -66,6 +69,7 @@ class Citation:
         quotation = Quotation.from_json(citation["quotation"]) if citation["quotation"] else None
         others = tuple(map(Quotation.from_json, citation.get("other_quotations", ())))
         faults: dict[str, Any] = {key: citation.get(key) for key in ("pin", "other_year")}
+        faults["name_in_doubt"] = citation.get("name_in_doubt", False)
         return cls(**always, quotation=quotation, other_quotations=others, **faults)
 
 
@@ -77,7 +81,7 @@ class Unchecked:
     end: int
     kind: Literal["citation", "quotation"]
     reason: str | None = None
-    """`name`, `page`, `year`, `parallel` or `altered`. It is `other_source` for what is surely no case's."""
+    """`name`, `page`, `year`, `court`, `part`, `parallel` or `altered`, or `other_source` for no case's."""
 
     @classmethod
     def from_json(cls, unchecked: dict[str, Any]) -> "Unchecked":

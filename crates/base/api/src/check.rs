@@ -66,6 +66,9 @@ pub struct CheckedCitation {
     /// The full citation that it is or stands for. Failing that, as it is written.
     pub citation: String,
     pub status: CitationStatus,
+    /// With `name_differs`: the name resembles the title, so it is no fault, and `unchecked` lists it. Otherwise the key is absent.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub name_in_doubt: bool,
     /// The filing that has the citation.
     pub id: Option<String>,
     pub title: Option<String>,
@@ -87,7 +90,7 @@ impl CheckedCitation {
     }
 
     pub fn has_fault(&self) -> bool {
-        self.status != CitationStatus::Found
+        (self.status != CitationStatus::Found && !self.name_in_doubt)
             || self.pin.is_some_and(|it| it != PinStatus::Right)
             || self.other_year.is_some()
             || self.quotations().any(CheckedQuotation::has_fault)
@@ -188,6 +191,10 @@ pub enum UncheckedReason {
     Page,
     /// The filing has no date, or is of the year before or after.
     Year,
+    /// The filing does not show that it is this court's.
+    Court,
+    /// The words or the page are a separate opinion's and the draft does not say so, or the reverse.
+    Part,
     /// The citation before it is another filing's.
     Parallel,
     /// Brackets or an ellipsis may change the quotation's sense.
@@ -217,6 +224,8 @@ impl fmt::Display for Unchecked {
             (Some(UncheckedReason::Name), _) => "a name that is missing or in doubt",
             (Some(UncheckedReason::Page), _) => "a page that the filing does not show",
             (Some(UncheckedReason::Year), _) => "a year that the filing does not show",
+            (Some(UncheckedReason::Court), _) => "a court that the filing does not show",
+            (Some(UncheckedReason::Part), _) => "another of the case's opinions than the draft says",
             (Some(UncheckedReason::Parallel), _) => "a parallel citation of another filing",
             (Some(UncheckedReason::Altered), _) => "a quotation whose sense may be changed",
             (Some(UncheckedReason::OtherSource), _) => "a term, or a quotation of no case",

@@ -11,6 +11,8 @@ const REASONS = {
   name: "the name is missing or in doubt",
   page: "the filing does not show the page",
   year: "the filing does not show the year",
+  court: "the filing does not show the court",
+  part: "it is another of the case's opinions than the draft says",
   parallel: "its parallel citation is another filing's",
   altered: "brackets or an ellipsis may change its sense",
   other_source: "it is a term, or from no case",
@@ -19,7 +21,7 @@ const WITHHELD = ["bad", "Withheld: its case is or may be sealed"];
 
 const quotationsOf = ({ quotation, other_quotations = [] }) => [quotation, ...other_quotations].filter(Boolean);
 const hasWrongPage = ({ pin }) => Boolean(pin) && pin !== "right";
-const isFaulty = (finding) => finding.status !== "found" || hasWrongPage(finding);
+const isFaulty = (finding) => (finding.status !== "found" && !finding.name_in_doubt) || hasWrongPage(finding);
 const overlap = (one, other) => one.start < other.end && other.start < one.end;
 const whyUnchecked = ({ kind, reason }) => REASONS[reason] ?? KINDS[kind] ?? "check it yourself";
 
@@ -31,6 +33,7 @@ export const placesOf = (citation) => [citation, ...quotationsOf(citation)].map(
 function aboutCitation(finding, isPartly) {
   const { status, other_year, title, id, citation } = finding;
   const link = element("a", { href: searchAddress({ q: citation }) }, title?.slice(0, 120) ?? id);
+  if (finding.name_in_doubt) return ["doubtful", "Compare the name: ", link];
   if (status === "name_differs") return ["bad", "Another name: ", link];
   if (status !== "found") return ["bad", "Not found"];
   if (other_year !== undefined) return ["bad", `Wrong year: it is ${other_year} in `, link];

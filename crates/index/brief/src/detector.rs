@@ -5,6 +5,7 @@
 
 use std::{ops::Range, sync::LazyLock};
 
+use foldhash::HashSet;
 use regex::Regex;
 
 /// What the parser made of one code point.
@@ -91,23 +92,74 @@ static MARK: LazyLock<Regex> = LazyLock::new(|| {
 static ITEM: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^[>\s*_]*(?:\(?(?:[0-9]{1,3}|[A-Za-z]|[ivxIVX]+)[.)]|[-•*+])\s"));
 
+/// A name with only a year or a page: `Varghese (2019)`, `Harlow, 905.` or `Harlow at *905`.
+static BARE_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?<name>\p{Lu}[\p{L}'’-]+\.?(?:[*_]* [IVX]+)?)[*_]*(?:,?\s+[(\[](?<year>(?:[A-Z][a-z]{0,4}\.\s?){0,4}(?:1[7-9]|20)[0-9]{2}",
+        r"|\w+\.? Cir\.|[NSEWMC]\.\s?D\.[A-Za-z. ]{2,8})[)\]]",
+        r"|(?<lead>,?\s+\(?(?:(?:at\s+)?(?:pp?\.\s*|pages?\s+|¶+\s*|\*{1,2})|at\s+)|,\s+|\s+)(?<page>[0-9]{1,4})(?:[-–]\*?[0-9]+)?",
+        r"(?:,?\s*nn?\.\s*[0-9]+)?(?:[.;)](?:[^0-9]|$)|\s*\(|,\s|\s*$))",
+    ))
+});
+/// What has a year or a number, and is no case.
+static NO_CASE: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"^(?:Act|Amendments?|Code|Constitution|Convention|Dictionary|Laws?|Manual|Reports?|Rules?|Statutes|Treaty|Sess|Supp|Ed|Ann|Stat",
+        r"|Affidavit|Aff|Answer|Ante|App|Appendix|Appx|Arg|Br|Brief|Cert|Compl|Complaint|Decl|Declaration|Dep|Deposition|Dkt|Doc|Exh?|Exhibit",
+        r"|Hearings?|Ibid|Id|Infra|Mem|Memorandum|Mot|Motion|Op|Opinion|Opp|Opp['’]n|Order|Pet|Petition|Petitioners?|Post|Record|Rep|Reply",
+        r"|Resp|Respondents?|Response|Supra|Tr|Transcript|See|\p{Lu}{2,4}|Term|States?|United|The",
+        r"|(?:Jan|Febr?)(?:uary)?|March|April|May|June|July|August|(?:Sept?|Nov|Dec)(?:ember)?|Oct(?:ober)?)\.?$",
+    ))
+});
+/// What stands before a citation that is a sentence or a clause of its own.
+static CITING: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r#"(?:^|[.;(”"]|(?-u:\b)(?i:see|also|cf\.|accord|e\.g\.,|citing|quoting|compare|contra|generally))[\s*_,]*(?:\p{Lu}\p{L}+ ){0,2}$"#,
+    )
+});
+/// Ends a sentence that introduces somebody's words.
+static SAYING: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?-u:\b)(?:sa(?:id|ys|ying)|wr(?:ote|ites|iting|itten)|stat(?:e[ds]|ing)|h(?:eld|olds|olding)|explain(?:ed|s|ing)|observ(?:e[ds]|ing)",
+        r"|not(?:ed|es|ing)|reason(?:ed|ing)|conclud(?:e[ds]|ing)|declar(?:e[ds]|ing)|ruled|continue[ds]|went on|add(?:ed|s|ing)|puts? it|words",
+        r"|warn(?:ed|s)|emphasi[sz]e[ds]|stresse[ds]|caution(?:ed|s)|instruct(?:ed|s)|teaches|announced|remarked|opined|language|passage",
+        r"|reads|view|clear|plain|explicit|emphatic|unequivocal)",
+        r"(?-u:\b)(?:[^.:;]{0,60}:|[^.:;]{0,20}as follows\.)[*_]*\s",
+    ))
+});
+static COURT: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r"(?-u:\b)(?:[Cc]ourts?|Circuit|Justices?|Judge|majority|plurality|dissent|concurrence|panel|opinion|decision)(?-u:\b)",
+    )
+});
+
 struct Detector<'a> {
     draft: &'a str,
     cover: &'a [Cover],
     /// The byte at which each code point begins.
     starts: Vec<usize>,
+    /// The capitalised words of the names that the draft cites.
+    parties: HashSet<&'a str>,
     found: Vec<(Range<u32>, Shape)>,
 }
 
 /// In code points. `cover` has one entry for each.
 pub fn unread(draft: &str, cover: &[Cover]) -> Vec<(Range<u32>, Shape)> {
     let starts = draft.char_indices().map(|(at, _)| at).collect();
-    let mut detector = Detector { draft, cover, starts, found: Vec::new() };
+    let mut detector = Detector { draft, cover, starts, parties: HashSet::default(), found: Vec::new() };
+    let is_party = |word: &&str| {
+        word.starts_with(char::is_uppercase)
+            && detector.cover_at(word.as_ptr().addr() - draft.as_ptr().addr()) == Cover::Name
+            && !NO_CASE.is_match(word)
+    };
+    detector.parties = draft.split(|it: char| !it.is_alphabetic()).filter(is_party).collect();
     detector.citations();
     detector.names();
+    detector.bare_names();
     detector.short_forms();
     detector.marks();
     detector.blocks();
+    detector.introduced_words();
     detector.found
 }
 
@@ -115,7 +167,7 @@ fn lower_case_words(text: &str) -> usize {
     text.split_whitespace().filter(|word| word.starts_with(char::is_lowercase)).count()
 }
 
-impl Detector<'_> {
+impl<'a> Detector<'a> {
     fn point(&self, byte: usize) -> usize {
         self.starts.partition_point(|&start| start < byte)
     }
@@ -171,7 +223,11 @@ impl Detector<'_> {
             {
                 return;
             }
-            if matches!(self.cover_at(at + number.start()), Cover::Unread | Cover::Name) {
+            // A page mark stands anywhere, and a starred page where a citation's pages do.
+            let is_starred = lead.ends_with('*')
+                && (lead.contains([',', '-', '–']) || lead.contains("at"))
+                && after.trim_start_matches(['*', ' ']).starts_with(['.', ';', '(', ')', ',', '-', '–']);
+            if is_starred || matches!(self.cover_at(at + number.start()), Cover::Unread | Cover::Name) {
                 self.list(at + number.start()..at + number.end(), Shape::Number);
             }
             at += found.get_match().end();
@@ -191,6 +247,78 @@ impl Detector<'_> {
                 && !ROLE.is_match(party.as_str())
             {
                 self.list(found.get_match().range(), Shape::Authority);
+            }
+        }
+    }
+
+    /// The text that leads up to a byte, as far as a clause may reach.
+    fn before(&self, at: usize) -> &'a str {
+        &self.draft[self.draft.ceil_char_boundary(at.saturating_sub(200))..at]
+    }
+
+    fn bare_names(&mut self) {
+        for found in BARE_NAME.captures_iter(self.draft) {
+            let name = found.name("name").expect("it must match");
+            let number = found.name("year").or(found.name("page")).expect("one must match");
+            let lead = found.name("lead").map(|it| it.as_str().trim());
+            let word = name.as_str().split([' ', '*', '_', '.']).next().unwrap_or_default();
+            let is_party = self.parties.contains(word);
+            let is_cited = || CITING.is_match(self.before(name.start()));
+            let may_cite = match lead {
+                None => {
+                    !number.as_str().split('.').next().is_some_and(|it| it.len() > 2 && NO_CASE.is_match(it))
+                }
+                Some(lead) if lead.contains('¶') => is_party,
+                Some(lead) if lead.contains(['*', 'p']) => {
+                    lead.len() > 1 && (is_party || is_cited() || lead.contains("at"))
+                }
+                Some("") => is_party && is_cited(),
+                Some(_) => (is_party || is_cited()) && !found.get_match().as_str().trim_end().ends_with(','),
+            };
+            let is_unread = matches!(self.cover_at(name.start()), Cover::Unread | Cover::Name)
+                && !matches!(self.cover_at(number.start()), Cover::Case | Cover::Settled | Cover::Name);
+            if may_cite
+                && is_unread
+                && !NO_CASE.is_match(word)
+                && (is_party || !name.as_str().ends_with('.') || ["Co", "Corp", "Inc", "Ltd"].contains(&word))
+            {
+                self.list(name.start()..number.end(), Shape::Authority);
+            }
+        }
+    }
+
+    /// What follows `The Court said:`, if it has no marks and is not set off.
+    fn introduced_words(&mut self) {
+        for lead in SAYING.find_iter(self.draft) {
+            let before = self.before(lead.start());
+            let starts = before.rmatch_indices(['.', '\n']).map(|it| it.0 + 1);
+            let is_start = |&at: &usize| {
+                before[..at].ends_with("\n\n")
+                    || before[..at].rsplit(' ').next().is_some_and(|it| it.len() > 5 && it.ends_with('.'))
+            };
+            let start = lead.start() - before.len() + starts.into_iter().find(is_start).unwrap_or(0);
+            let sentence = &self.draft[start..lead.end()];
+            let is_of_case = COURT.is_match(sentence)
+                || sentence.split(|it: char| !it.is_alphabetic()).any(|word| self.parties.contains(word));
+            let rest =
+                &self.draft[lead.end()..self.draft.floor_char_boundary(lead.end() + MOST_QUOTED_POINTS)];
+            let rest = rest.trim_start_matches(|it: char| it.is_whitespace() || ">*_".contains(it));
+            let rest = ITEM.find(rest).map_or(rest, |label| &rest[label.end()..]);
+            let first = rest.as_ptr().addr() - self.draft.as_ptr().addr();
+            let is_unread =
+                |&(at, _): &(usize, char)| matches!(self.cover_at(first + at), Cover::Unread | Cover::Layout);
+            let line = rest.lines().next().unwrap_or_default();
+            let length =
+                line.char_indices().take_while(is_unread).last().map_or(0, |(at, it)| at + it.len_utf8());
+            let is_below = lead.as_str().ends_with('\n') || self.draft[lead.end()..first].contains('\n');
+            if is_of_case
+                && self.cover_at(lead.start()) == Cover::Unread
+                && (line.starts_with(|it: char| it.is_uppercase() || "[.…".contains(it))
+                    || (is_below && length > 0))
+                && line[..length].split_whitespace().nth(2).is_some()
+                && self.cover_at(first) == Cover::Unread
+            {
+                self.list(first..first + line[..length].trim_end().len(), Shape::Quotation);
             }
         }
     }
@@ -241,7 +369,7 @@ impl Detector<'_> {
         }
     }
 
-    /// Prose whose lines are all marked with `>`, or stand further in than most paragraphs do.
+    /// Words whose lines are all marked with `>`, and prose that stands further in than most paragraphs do.
     fn blocks(&mut self) {
         let draft = self.draft;
         let lines = Vec::from_iter(draft.split_inclusive('\n'));
@@ -260,16 +388,18 @@ impl Detector<'_> {
             each.min().unwrap_or(0_usize)
         };
         let is_prose = |lines: &&[&str]| lines.iter().map(|it| lower_case_words(it)).sum::<usize>() >= 6;
-        let paragraphs = Vec::from_iter(lines.chunk_by(goes_on).filter(is_prose));
-        let mut indents = Vec::from_iter(paragraphs.iter().map(|it| indent(it)));
+        let mut indents = Vec::from_iter(lines.chunk_by(goes_on).filter(is_prose).map(indent));
         indents.sort_unstable();
-        let Some(&usual) = indents.get(indents.len().saturating_sub(1) / 2) else { return };
-        for lines in paragraphs {
+        let usual = indents.get(indents.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        for lines in lines.chunk_by(goes_on) {
             let start = lines[0].as_ptr().addr() - draft.as_ptr().addr();
             let own = draft[start..start + lines.iter().map(|it| it.len()).sum::<usize>()].trim_end();
-            let first = start + own.find(char::is_alphabetic).expect("it has words");
-            let is_set_off = is_marked(own) || indent(lines) >= usual + 2;
-            if is_set_off && !ITEM.is_match(own) && self.cover_at(first) == Cover::Unread {
+            let label = ITEM.find(own).map(|it| it.end());
+            let Some(first) = own[label.unwrap_or(0)..].find(char::is_alphabetic) else { continue };
+            let first = start + label.unwrap_or(0) + first;
+            let is_set_off =
+                is_marked(own) || (is_prose(&lines) && indent(lines) >= usual + 2 && label.is_none());
+            if is_set_off && self.cover_at(first) == Cover::Unread {
                 self.list(first..start + own.len(), Shape::Quotation);
             }
         }

@@ -7,12 +7,16 @@
 //! no code with the parser lists whatever that has not read.
 
 mod cases;
+mod court;
 mod detector;
 mod draft;
 mod opinion;
 mod pin;
+mod voice;
 
 pub use cases::{Listed, MOST_FILINGS, Resolved, Shelf, Shelved};
+pub use court::Court;
 pub use draft::{Citation, Draft, Quotation, Target, TooMany, Unchecked, UncitedName};
 pub use opinion::{Opinion, Quoted, TooHard};
 pub use pin::Pin;
+pub use voice::Voice;

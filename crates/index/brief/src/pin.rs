@@ -97,6 +97,11 @@ impl Pin {
         *self.pages[0].start()
     }
 
+    /// The first page of each of its ranges.
+    pub(crate) fn starts(&self) -> impl Iterator<Item = u32> {
+        self.pages.iter().map(|it| *it.start())
+    }
+
     pub(crate) fn touches(&self, pages: &RangeInclusive<u32>) -> bool {
         self.pages.iter().any(|own| own.start() <= pages.end() && pages.start() <= own.end())
     }

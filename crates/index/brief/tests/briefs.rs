@@ -102,7 +102,9 @@ fn an_id_after_another_authority_is_no_case() {
         let draft =
             format!("{CITE} (1994). It was so. {other}. “The rule applies to every officer.” Id. at 101.");
         assert_eq!(outline(&draft).len(), 1, "{other}");
-        let may_be_case = ["Doe", "Varghese", "42"].iter().any(|it| other.starts_with(it));
+        // So may an `Id.` whose page fits the case and is far from the last one cited.
+        let may_be_case = ["Doe", "Varghese", "42", "L. Tribe"].iter().any(|it| other.starts_with(it))
+            || !other.contains("101");
         let kind = if may_be_case { Unchecked::Quotation } else { Unchecked::OtherSource };
         let listed = read(&draft).unchecked.into_iter().find(|it| at(&draft, &it.0).starts_with("The rule"));
         assert_eq!(listed.unwrap().1, kind, "{other}");
@@ -294,6 +296,17 @@ fn words_from_elsewhere_do_not_mend_a_hidden_negation() {
 }
 
 #[test]
+fn an_emphasised_number_is_no_page_mark() {
+    for number in ["**30**", "*30*", "*30 more*"] {
+        let (words, plain) = (format!("must file within {number} days"), number.replace('*', ""));
+        assert!(!is_found_in("He must file within days.", &words), "{number}");
+        assert!(!is_found_in("He must file within more days.", &words), "{number}");
+        assert!(is_found_in(&format!("He must file within {plain} days."), &words), "{number}");
+    }
+    assert!(is_found_in("He must file within days, by Roe.", "must file within *30 days, by *Roe*"));
+}
+
+#[test]
 fn a_minus_belongs_to_its_number() {
     assert!(!is_found_in("The balance was 500 dollars.", "balance was -500 dollars"));
     assert!(!is_found_in("The balance was -500 dollars.", "500 dollars"));
@@ -422,10 +435,116 @@ fn a_page_is_judged_only_where_both_are_known() {
 }
 
 #[test]
-#[should_panic(expected = "another name is found")]
 fn a_lesser_word_of_a_party_is_no_name() {
-    let found = resolved("See John v. Mary, 1 U.S. 1.", &[("John Smith v. Mary Jones", "1 U.S. 1")]);
-    assert!(found != Resolved::Named(vec![0]), "another name is found");
+    let fit = |name: &str, title| resolved(&format!("See {name}, 1 U.S. 1."), &[(title, "1 U.S. 1")]);
+    for (name, title) in [
+        ("John v. Mary", "John Smith v. Mary Jones"),
+        ("Smith v. Mary", "John Smith v. Mary Jones"),
+        ("Zebulon", "Zebulon Quarrington v. Ohio"),
+        ("Lee Harvey v. Texas", "LEE HARVEY OSWALD, ET AL. v. TEXAS"),
+        ("In re Gerald", "In re Gerald Gault"),
+        ("Kirtsaeng v. John", "Kirtsaeng v. John Wiley & Sons, Inc."),
+        ("Tube v. Sawyer", "Youngstown Sheet & Tube Co. v. Sawyer"),
+        ("Penitentiary v. Hayden", "Otis Smith, Warden, Maryland Penitentiary v. Hayden"),
+    ] {
+        assert_eq!(fit(name, title), Resolved::Doubtful(vec![0]), "{name}");
+    }
+    for (name, title) in [
+        ("Smith v. Jones", "John Smith, Warden v. Mary Jones No. A-625"),
+        ("Thomas v. Henry", "Clarence Thomas v. Patrick Henry, Jr."),
+        ("Kirtsaeng v. Wiley", "Kirtsaeng v. John Wiley & Sons, Inc."),
+        ("Youngstown v. Sawyer", "Youngstown Sheet & Tube Co. v. Sawyer"),
+        ("Monaco v. Mississippi", "Principality of Monaco v. Mississippi"),
+        ("Overton Park", "Citizens to Preserve Overton Park, Inc. v. Volpe"),
+        ("Toth v. Quarles", "United States ex rel. Audrey Toth v. Quarles"),
+        ("Bush v. Vera", "George Bush v. Al Vera William Lawson v. Al Vera"),
+    ] {
+        assert_eq!(fit(name, title), Resolved::Named(vec![0]), "{name}");
+    }
+    assert_eq!(fit("MCFL", "FEC v. Massachusetts Citizens for Life, Inc."), Resolved::Doubtful(vec![0]));
+}
+
+#[test]
+fn words_and_pages_of_a_separate_opinion_must_be_cited_as_such() {
+    let text = "512 U.S. 100 (1994)\n\nJUSTICE LYNCH delivered the opinion of the Court.\n\n*101 The rule binds all. *102 So.\n\n\
+        JUSTICE ROE, concurring.\n\nIt is a close case. *103 So it is. *104 So.\n\n\
+        JUSTICE DOE, concurring in part and dissenting in part.\n\nHalf of it is wrong. *105 So.\n\n\
+        JUSTICE STAHL, dissenting.\n\nNobody should escape. *106 I dissent. *107 So.";
+    let is_listed = |draft: &str| {
+        let Citation { quotations, pin, voice, .. } =
+            read(&draft.replace("CITE", CITE)).citations.pop().unwrap();
+        let mut opinion = Opinion::new(text, &["512 U.S. 100"]);
+        match quotations.first() {
+            Some(quotation) => opinion.find(quotation, "512 U.S. 100", None).unwrap().is_misattributed,
+            None => opinion.is_misattributed("512 U.S. 100", pin.as_ref().map(|it| &it.0), &voice),
+        }
+    };
+    for draft in [
+        "The Court held that “[n]obody should escape.” CITE (1994).",
+        "“It is a close case.” CITE.",
+        "“Half of it is wrong.” CITE.",
+        "“Nobody should escape.” CITE (Stahl, J., concurring).",
+        "“The rule binds all.” CITE (Stahl, J., dissenting).",
+        "The Court, over a dissent, held that “[n]obody should escape.” CITE.",
+        "The Court held that “[n]obody should escape.” CITE (Stahl, J., dissenting).",
+        "CITE, 106 (Stahl, J., dissenting). The Court held that “[n]obody should escape.” Id.",
+        "“Nobody should escape.” CITE (rejecting the dissent's view).",
+        "No officer is immune. CITE, 106 (1994).",
+        "“Nobody should escape.” CITE (Lynch, C.J., dissenting).",
+        "See CITE (Roe, J., dissenting).",
+        "No officer is immune. CITE, 101, 103.",
+        "No officer is immune. CITE, 101 (Stahl, J., dissenting).",
+    ] {
+        assert!(is_listed(draft), "{draft}");
+    }
+    for draft in [
+        "The Court held that “[t]he rule binds all.” CITE, 101 (1994).",
+        "“Nobody should escape.” CITE, 114 S. Ct. 2000 (1994) (emphasis added) (Stahl, J., dissenting).",
+        "“Nobody should escape.” CITE (dissenting opinion).",
+        "The dissent said that “[n]obody should escape.” CITE.",
+        "CITE, 106 (Stahl, J., dissenting). “Nobody should escape.” Id.",
+        "“Half of it is wrong.” CITE (Doe, J., concurring in part and dissenting in part).",
+        "“It is a close case.” CITE (opinion of Roe, J.).",
+        "“The rule binds all.” CITE (quoting A v. B (Roe, J., dissenting)).",
+        "The Court held so. But see CITE, 106 (Stahl, J., dissenting).",
+        "The rule is old. CITE, 102.",
+        "See CITE (Roe, J., concurring).",
+    ] {
+        assert!(!is_listed(draft), "{draft}");
+    }
+}
+
+#[test]
+fn brackets_may_write_out_a_citation_or_a_phrase_of_the_case() {
+    let text = format!(
+        "They signed a collective bargaining agreement, and an unlawful agreement. {} Under Stahl, supra, at 20, the Texas courts \
+        must enforce the collective agreement within 30 days if (2) it protects the workers.",
+        "So it is. ".repeat(120)
+    );
+    let is_passed = |words: &str| {
+        let citation = read(&format!("“{words}.” {CITE}.")).citations.pop().unwrap();
+        let quoted = Opinion::new(&text, &[]).find(&citation.quotations[0], "", None).unwrap();
+        quoted.is_found && !quoted.is_altered
+    };
+    for words in [
+        "Under Stahl [v. Ohio, 392 U.S. 1, 20 (1968)], the Texas courts must",
+        "must enforce the collective [bargaining] agreement within",
+        "the [state] courts must enforce",
+        "within 30 days if . . . it protects [them]",
+    ] {
+        assert!(is_passed(words), "{words}");
+    }
+    for words in [
+        "the Texas courts [Never, 1 U.S. 1] must enforce",
+        "enforce the collective agreement within [1 U.S. 1] days",
+        "enforce the collective agreement within [(90)] days",
+        "must enforce the collective [unlawful] agreement within",
+        "must enforce the [signed] collective agreement within",
+        "the [federal] courts must enforce",
+        "the collective agreement within . . . days",
+    ] {
+        assert!(!is_passed(words), "{words}");
+    }
 }
 
 #[test]

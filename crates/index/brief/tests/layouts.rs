@@ -94,7 +94,7 @@ fn an_id_whose_case_is_in_doubt_is_listed() {
     let draft = format!("It is true.[1] {CITE}. It is old.[2]\n\n[1] A v. B, 1 U.S. 1.\n\n[2] Id. at 2.");
     assert_eq!(outline(&draft), [cases[0], cases[1], "Id. at 2"]);
     let draft = format!("{CITE}. See Varghese, [2019] UKSC 41. Id. at 343.");
-    assert_eq!(outline(&draft), [cases[0], "2019] UKSC 41", "Id. at 343"]);
+    assert_eq!(outline(&draft), [cases[0], "Varghese, [2019] UKSC 41", "Id. at 343"]);
     assert_eq!(outline(&format!("{CITE}. See 42 U.S.C. § 1983. Id. at 343.")), [cases[0], "Id. at 343"]);
 }
 
@@ -159,36 +159,85 @@ fn is_seen(rest: &str) -> bool {
     outline(&format!("It is so, as we have said before. {CITE}.{rest}")) != ["712 U.S. 340 × 0"]
 }
 
-macro_rules! unseen {
+macro_rules! seen {
     ($($name:ident: $rest:expr,)*) => {$(
         #[test]
-        #[should_panic(expected = "it passes in silence")]
         fn $name() {
             assert!(is_seen($rest), "it passes in silence");
         }
     )*};
 }
 
-unseen! {
+seen! {
     an_uncited_block_that_looks_like_an_item_is_listed: "\n\n> (1) An officer may enter any home at will, and may stay.",
     an_uncited_block_in_capitals_is_listed: "\n\n> AN OFFICER MAY ENTER ANY HOME AT WILL.",
     a_block_with_no_indent_or_blank_line_is_listed: " The Court said:\nAn officer may enter any home at will.\nSo we win.",
     a_name_with_only_a_year_is_listed: " See Varghese (2019).",
     a_name_with_only_a_page_is_listed: " Harlow, 905.",
     a_name_with_only_a_starred_page_is_listed: " Harlow at *905.",
+    a_name_with_a_court_is_listed: " See Varghese (S.D.N.Y.).",
+    a_company_with_a_state_and_a_year_is_listed: " See Varghese Corp. (Tex. 2019).",
+    a_name_with_a_paragraph_is_listed: " Harlow ¶ 905.",
+    a_name_with_a_page_in_parentheses_is_listed: " Harlow (p. 905).",
+    a_block_in_lower_case_is_listed: " The Court was clear:\nan officer may enter at will.\nSo we win.",
+    a_short_uncited_block_is_listed: "\n\n> Entry is lawful.",
+    words_after_a_colon_are_listed: " As Venn put it: An officer may enter at will.",
+    an_indented_item_that_a_court_is_said_to_have_written_is_listed:
+        "\n\nThe Ninth Circuit explained:\n\n    (1) An officer may enter any home at will.\n\nSo we win.",
+    an_unknown_name_with_a_page_is_listed: " See also Varghese, 905; JA 3.",
+    a_name_with_a_page_and_no_comma_is_listed: " See *Harlow* 905.",
+    a_name_with_a_year_in_mid_sentence_is_listed: " The rule of *Varghese* (2019) is the same.",
 }
 
 #[test]
-#[should_panic(expected = "it passes for the record's")]
+fn a_starred_page_is_listed_and_a_page_mark_is_not() {
+    let count = |pages: &str| outline(&format!("See Venn v. Harlow, 712 U.S. 340{pages}")).len();
+    assert_eq!([", *905; JA 3.", ", *905.", ", 342, *905.", " at *905.", ", 342-*905."].map(count), [2; 5]);
+    assert_eq!([", *57 342 (2011).", ", 342 *57 (2011)."].map(count), [1; 2]);
+}
+
+#[test]
+fn a_writers_own_lists_dates_and_labels_are_not_listed() {
+    for rest in [
+        "\n\nThere are two reasons:\n\n    (1) The officer had no warrant at all when he came.\n\nSo we win.",
+        "\n\n        ARGUMENT AND AUTHORITIES\n\nThe witness said: He never came.",
+        " See the Clean Air Act (1970). See the letter to Smith (Jan. 2019). He came in March, 1990. See Exhibit 4. See Complaint, 12.",
+        " Harlow, 45, was at home. He reached Boston at 5. They paid Harlow 905 dollars.",
+    ] {
+        assert!(!is_seen(rest), "{rest}");
+    }
+}
+
+#[test]
 fn an_id_that_passes_over_the_record_to_a_case_is_listed() {
-    let rest = format!(" See also JA 12. The Court went on: “{WORDS}.” Id. at 343.");
-    assert!(is_seen(&rest), "it passes for the record's");
+    for rest in [
+        " See also JA 12. The Court went on: “Q.” Id. at 343.",
+        " See also JA 12. “Q.” Id. at 343.",
+        " See also JA 12. That is the law. Id. at 343.",
+        " See also JA 341. The Court went on: “Q.” Id. at 343.",
+        " Compl. ¶ 7. The Court went on: “Q.” Id.",
+        " Tr. 45:3. The majority added that “Q.” Id. at 905.",
+        " JA 12. He left. Id. at 13. “Q.” Id. at 343.",
+    ] {
+        assert!(is_seen(&rest.replace('Q', WORDS)), "{rest}");
+    }
+    for rest in [
+        " JA 12. He said that “Q.” Id. at 13.",
+        " JA 341. He said that “Q.” Id. at 343.",
+        " JA 12. The district court held that “Q.” Id.",
+        " JA 12. The court said that “Q.” Id. at 14.",
+        " JA 12. He said that “Q.” Id. at 905.",
+        " Compl. ¶ 7. Harlow said that “Q.” Id. ¶ 9.",
+    ] {
+        assert!(!is_seen(&rest.replace('Q', WORDS)), "{rest}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "it passes in silence")]
 fn a_court_that_the_reporter_does_not_have_is_listed() {
-    assert!(outline("See Venn v. Harlow, 712 U.S. 340 (9th Cir. 2011).").len() > 1, "it passes in silence");
+    let count = |date: &str| outline(&format!("See Venn v. Harlow, 712 U.S. 340 {date}.")).len();
+    assert_eq!(["(9th Cir. 2011)", "(2011) (9th Cir.)", "(Ariz.)"].map(count), [2; 3]);
+    assert_eq!(["(U.S. 2011)", "(Dec. 5, 2011)", "(2011) (Stahl, J.)"].map(count), [1; 3]);
 }
 
 #[test]

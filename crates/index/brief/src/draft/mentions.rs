@@ -11,7 +11,10 @@ use super::{
     sheet::pattern,
     sources::signal_before,
 };
-use crate::pin::{Pin, after_at};
+use crate::{
+    Court,
+    pin::{Pin, after_at},
+};
 
 /// The grammar of citations reads a query, so it gets this much at a time.
 const WINDOW_BYTES: usize = 1500;
@@ -113,6 +116,9 @@ static DATE: LazyLock<Regex> = LazyLock::new(|| {
         r"^[ \n]?[(\[](?:[^a-z()\[\] ][^()\[\] ]* |en banc,? |of ){0,8}(?:[^()\[\] ]*\.)?(1[5-9][0-9]{2}|2[0-9]{3})[)\]]",
     )
 });
+/// A court with no date, as in `(9th Cir.), cert. denied`.
+static LONE_COURT: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"^(?:(?:[0-9]+[a-z]{1,2} )?(?:[A-Z][a-z]{0,4}\. ?){1,5}|CA[0-9]+)$"));
 /// The note that has the full citation, in `supra note 3`.
 static OWN_NOTE: LazyLock<Regex> = LazyLock::new(|| pattern(r"^,? (?:note |n\. ?)[0-9]+"));
 
@@ -176,6 +182,44 @@ impl Mention {
 
     pub fn is_reported(&self) -> bool {
         matches!(self.form, Form::Full(_) | Form::Short(_))
+    }
+
+    /// Whether its reporter has only the Supreme Court's cases.
+    pub fn is_supreme(&self) -> bool {
+        let (Form::Full(written) | Form::Short(written)) = &self.form else { return false };
+        let letters = written.replace(|it: char| !it.is_alphabetic(), "");
+        ["US", "SCt", "LEd", "LEdd"].contains(&&*letters)
+    }
+
+    /// The court that it gives, and the bytes of that, unless its reporter shows that this is the court.
+    pub fn court(&self, text: &str) -> Option<(Court, Range<usize>)> {
+        let dated = || {
+            let year = self.year.as_ref()?.1.start;
+            let floor = text.ceil_char_boundary(year.saturating_sub(CITATION_BYTES));
+            let start = floor + text[floor..year].rfind(['(', '['])? + 1;
+            Some((Court::read(&text[start..year])?, start..text[..year].trim_end().len()))
+        };
+        let alone = || {
+            let inside = self.parentheses(text).find(|it| LONE_COURT.is_match(it) && !it.ends_with("J."))?;
+            Some((Court::read(inside)?, self.bytes.clone()))
+        };
+        dated().or_else(alone).filter(|it| !(it.0.is_supreme() && self.is_supreme()))
+    }
+
+    /// What each of the parentheses after it has.
+    pub fn parentheses<'t>(&self, text: &'t str) -> impl Iterator<Item = &'t str> {
+        let ends = std::iter::successors(Some(self.bytes.end), |&end| parenthesis_end(text, end));
+        ends.clone().zip(ends.skip(1)).take(8).map(|(start, end)| &text[start..end - 1].trim_start()[1..])
+    }
+
+    /// The page that it points to, which for the record is the first number in or after it.
+    pub fn page(&self, text: &str) -> Option<u32> {
+        static PAGE: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(?:[0-9]+[ -])?[^0-9¶§]*([0-9]+)"));
+        let near = &text[self.core.start..text.floor_char_boundary(self.core.end + 40)];
+        match &self.pin {
+            None if self.form == Form::Other => PAGE.captures(near)?[1].parse().ok(),
+            pin => Some(pin.as_ref()?.0.first_page()),
+        }
     }
 }
 

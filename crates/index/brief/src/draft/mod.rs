@@ -18,6 +18,7 @@ use sources::{Outline, last_parallel};
 use tidemark_text::{Fit, GivenName};
 
 use crate::{
+    Court, Voice,
     detector::{self, Cover, Shape},
     opinion::Pattern,
     pin::Pin,
@@ -41,7 +42,7 @@ pub struct Draft {
 pub enum Unchecked {
     /// What may be a case's citation, and can't be looked up.
     Citation,
-    /// What may be a page or a year of a citation.
+    /// What may be a page or a year of a citation, or a court that its reporter does not have.
     Number,
     /// A quotation that is attributed to no case, or lacks a mark.
     Quotation,
@@ -76,7 +77,9 @@ pub struct Citation {
     pub hints: Vec<GivenName>,
     /// It is of the same decision as the one before.
     pub is_parallel: bool,
-    /// These two have their places too.
+    pub voice: Voice,
+    /// These three have their places too.
+    pub court: Option<(Court, Range<u32>)>,
     pub pin: Option<(Pin, Range<u32>)>,
     pub year: Option<(i16, Range<u32>)>,
     /// In order.
@@ -99,6 +102,7 @@ pub struct Quotation {
     /// If not, the draft may not mean that the case has these words.
     pub is_sure: bool,
     pub(crate) pattern: Pattern,
+    pub(crate) voice: Voice,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -139,6 +143,11 @@ impl Account<'_> {
                     .iter()
                     .for_each(|name| self.cover(&(name.bytes.start..mention.core.start), Cover::Name));
                 mention.year.iter().for_each(|year| self.cover(&year.1, Cover::Case));
+                if let Some((_, bytes)) =
+                    mention.court(&self.outline.prose.text).filter(|_| mention.is_supreme())
+                {
+                    self.list(&bytes, Unchecked::Number);
+                }
                 self.cover(&(mention.core.start..mention.bytes.end), Cover::Case);
             }
             (Meaning::OtherSource, Form::Id) => self.cover(&mention.core, Cover::Settled),
@@ -172,9 +181,11 @@ impl Account<'_> {
                 Some(Meaning::OtherSource) => match source.as_ref().filter(|it| it.is_direct) {
                     Some(direct) => {
                         // No court speaks in a law, so the writer has lost track of what that `Id.` means.
-                        let is_astray =
-                            self.read[direct.mention].antecedent.is_some_and(|it| mentions[it].has_section)
-                                && self.outline.speaks_of_case(marked);
+                        let Read { antecedent, may_mean_case, .. } = self.read[direct.mention];
+                        let is_astray = match antecedent.is_some_and(|it| mentions[it].has_section) {
+                            true => self.outline.speaks_of_case(marked),
+                            false => may_mean_case && self.outline.speaks_of_other_case(marked),
+                        };
                         !is_astray && !self.outline.is_also_of_case(marked, direct.mention, is_case)
                     }
                     None => !self.outline.may_quote_case(marked, is_case),
@@ -205,7 +216,10 @@ impl Account<'_> {
         let omits_citations = remarks_after(marked.start, marked.end)
             || remarks_after(mentions[last].bytes.end, mentions[last].tail_end);
         let pattern = Pattern::new(&prose.wrapped(bytes.clone()), omits_citations);
-        let quotation = Arc::new(Quotation { place: prose.place(&bytes), is_sure: source.is_sure, pattern });
+        let voice = self.read[source.mention].citation().map(|it| it.voice.clone()).unwrap_or_default();
+        let voice = voice.quoting(&self.outline.words_beside(marked).join(" "));
+        let quotation =
+            Arc::new(Quotation { place: prose.place(&bytes), is_sure: source.is_sure, pattern, voice });
         for read in &mut self.read[source.mention..=last] {
             if let Meaning::Case(citation) = &mut read.meaning {
                 citation.quotations.push(quotation.clone());

@@ -50,6 +50,18 @@ fn with_opening_signs(text: &str, start: usize) -> usize {
     text[..start].trim_end_matches(|it: char| !it.is_whitespace() && !it.is_alphanumeric()).len()
 }
 
+/// Whether the star before these bytes is closed after them, as in Markdown's `**30** days`. That of a page mark is not.
+fn is_emphasised(draft: &str, bytes: &Range<usize>) -> bool {
+    const NEAR_BYTES: usize = 200;
+    let near = &draft[bytes.end..draft.floor_char_boundary(bytes.end + NEAR_BYTES)];
+    draft[..bytes.start].ends_with('*')
+        && near.split_once('*').is_some_and(|(words, rest)| {
+            !words.ends_with(|it: char| it.is_whitespace() || it == '[')
+                && !words.contains("\n\n")
+                && !rest.trim_start_matches('*').starts_with(char::is_alphanumeric)
+        })
+}
+
 /// The bytes of what interrupts the text, and those at which paragraphs begin.
 fn layout(draft: &str) -> (Vec<Range<usize>>, Vec<usize>) {
     let (mut asides, mut paragraphs) = (Vec::<Range<usize>>::new(), Vec::new());
@@ -86,7 +98,7 @@ fn layout(draft: &str) -> (Vec<Range<usize>>, Vec<usize>) {
         let is_glued = (before.ends_with(char::is_alphabetic)
             || before.strip_suffix('.').is_some_and(|it| it.ends_with(char::is_uppercase)))
             && draft[run.clone()].starts_with(char::is_numeric);
-        !is_glued && !draft[run.clone()].lines().any(is_prose)
+        !is_glued && !is_emphasised(draft, run) && !draft[run.clone()].lines().any(is_prose)
     });
     (asides, paragraphs)
 }

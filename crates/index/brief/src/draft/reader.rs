@@ -13,7 +13,7 @@ use super::{
     sources::{Outline, last_parallel},
     split_citation,
 };
-use crate::Pin;
+use crate::{Pin, Voice};
 
 /// Of the earlier citations that a short form may mean.
 const MOST_ANTECEDENTS: usize = 256;
@@ -21,6 +21,11 @@ const MOST_ANTECEDENTS: usize = 256;
 const MOST_COMPARISONS: usize = 100_000;
 /// Of the names that a citation with none of its own may go with.
 const MOST_HINTS: usize = 8;
+/// A writer who means a case by an `Id.` has passed over no more mentions than this.
+const MOST_PASSED_OVER: usize = 8;
+/// An `Id.` that means the record points within so many pages of the last, and one that means a case within the second of its first.
+const NEAR_PAGES: u32 = 20;
+const CASE_PAGES: u32 = 150;
 
 #[derive(Clone, Default)]
 pub enum Meaning {
@@ -36,6 +41,8 @@ pub struct Read {
     pub meaning: Meaning,
     /// The mention that an `Id.` was taken to mean.
     pub antecedent: Option<usize>,
+    /// It is an `Id.` of the record, whose page does not rule out a case that was cited just before.
+    pub may_mean_case: bool,
 }
 
 impl Read {
@@ -71,7 +78,11 @@ struct Reader<'a> {
 /// One for each mention. It refuses more than `most` case citations, or a draft that would take many seconds.
 pub fn read(outline: &Outline<'_>, loose_names: &[Name], most: usize) -> Result<Vec<Read>, TooMany> {
     let (prose, mentions) = (outline.prose, outline.mentions);
-    let read = Vec::from_iter(mentions.iter().map(|_| Read { meaning: Meaning::Unknown, antecedent: None }));
+    let read = Vec::from_iter(mentions.iter().map(|_| Read {
+        meaning: Meaning::Unknown,
+        antecedent: None,
+        may_mean_case: false,
+    }));
     let (volumes, named, last, is_note_last, comparisons) = Default::default();
     let mut reader = Reader {
         prose,
@@ -115,8 +126,11 @@ impl Reader<'_> {
     fn read_one(&mut self, place: usize) {
         let mention = &self.mentions[place];
         let antecedent = if mention.form == Form::Id { self.antecedent(place) } else { None };
+        let is_of_record = |&it: &usize| matches!(self.read[it].meaning, Meaning::OtherSource);
+        let passed = antecedent.filter(is_of_record).and_then(|record| self.pages_beside_case(place, record));
         let meaning = match (self.citation(place, antecedent), antecedent) {
             (Some(citation), _) => Meaning::Case(citation.into()),
+            (None, _) if passed == Some((false, true)) => Meaning::Unknown,
             (None, Some(earlier))
                 if matches!(self.read[earlier].meaning, Meaning::OtherSource)
                     && !(self.mentions[earlier].has_section && mention.pin.is_some()) =>
@@ -126,7 +140,8 @@ impl Reader<'_> {
             (None, _) if mention.is_recognised => Meaning::OtherSource,
             (None, _) => Meaning::Unknown,
         };
-        self.read[place] = Read { meaning, antecedent };
+        self.read[place] =
+            Read { meaning, antecedent, may_mean_case: passed.is_some_and(|it| it != (true, false)) };
         if let Form::Full(written) = &mention.form {
             let volume = split_citation(written).map_or("", |it| it.0);
             keys(volume).for_each(|key| self.volumes.entry(key).or_default().push(place));
@@ -136,6 +151,28 @@ impl Reader<'_> {
             self.is_note_last = self.note_of(place).is_some();
             self.last[usize::from(self.is_note_last)] = Some(place);
         }
+    }
+
+    /// Whether an `Id.` after the `record` has a page that fits that, and one that fits the case before. Nothing, if no case is near.
+    fn pages_beside_case(&self, place: usize, record: usize) -> Option<(bool, bool)> {
+        let text = &self.prose.text;
+        let is_own = |&it: &usize| self.outline.owners[it].is_none() && !self.mentions[it].is_parallel;
+        let mut earlier = (0..record).rev().take(MOST_PASSED_OVER).filter(is_own);
+        let case = earlier.find_map(|it| self.read[it].citation())?;
+        let Some(page) = self.mentions[place].page(text) else {
+            let is_paragraph =
+                text[self.mentions[place].bytes.end..].trim_start_matches([',', ' ']).starts_with('¶');
+            return Some((true, !is_paragraph));
+        };
+        let first =
+            split_citation(&case.text).map(|it| it.1).filter(|_| matches!(case.target, Target::Cited(_)));
+        let pin = case.pin.as_ref().map(|it| it.0.first_page().saturating_sub(NEAR_PAGES));
+        // A bare `Id.` has the page of what it means.
+        let chain = std::iter::successors(Some(record), |&it| self.read[it].antecedent);
+        let last = chain.take(MOST_PASSED_OVER).find_map(|it| self.mentions[it].page(text));
+        let fits_case =
+            first.or(pin).is_some_and(|first| page.checked_sub(first).is_some_and(|it| it <= CASE_PAGES));
+        Some((last.is_some_and(|last| last.abs_diff(page) <= NEAR_PAGES), fits_case))
     }
 
     /// What an `Id.` means, unless that is in doubt.
@@ -160,7 +197,18 @@ impl Reader<'_> {
             Some(before) if mention.is_parallel => (before.names.clone(), before.hints.clone()),
             _ => (Vec::from_iter(mention.name.iter().map(|name| name.given.clone())), Vec::new()),
         };
+        let voice = match before {
+            Some(before) if mention.is_parallel => before.voice.clone(),
+            _ => Voice::of(
+                self.mentions[last_parallel(self.mentions, place)].parentheses(&prose.text),
+                self.outline.words_before(place),
+                antecedent.and_then(|it| self.read[it].citation()).map(|it| &it.voice),
+            ),
+        };
+        let court = mention.court(&prose.text).filter(|_| !mention.is_supreme());
         let own = Citation {
+            voice,
+            court: court.map(|(court, bytes)| (court, prose.place(&bytes))),
             place: prose.place(&mention.bytes),
             text: prose.text[mention.bytes.clone()].replace('\n', " "),
             target: Target::Unknown,

@@ -47,6 +47,13 @@ static AUTHORITY: LazyLock<Regex> = LazyLock::new(|| {
     ))
 });
 
+/// The court whose words the record has.
+static BELOW: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r"(?i)(?:district|trial|lower|superior|bankruptcy) (?:court|judge)|magistrate|(?:court|opinion) below",
+    )
+});
+
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Signal {
     None,
@@ -239,7 +246,7 @@ impl<'a> Outline<'a> {
     }
 
     /// The words of its sentence that stand near it, before and after, up to the next mention.
-    fn words_beside(&self, quotation: &Range<usize>) -> [&str; 2] {
+    pub fn words_beside(&self, quotation: &Range<usize>) -> [&str; 2] {
         const NEAR_BYTES: usize = 400;
         let (text, sentence) = (&self.prose.text, self.sentence_around(quotation));
         let start = text.ceil_char_boundary(quotation.start.saturating_sub(NEAR_BYTES)).max(sentence.start);
@@ -278,6 +285,23 @@ impl<'a> Outline<'a> {
             JUDICIAL.is_match(words)
                 || words.split(|it: char| !it.is_alphabetic()).any(|word| self.parties.contains(word))
         })
+    }
+
+    /// The same, unless that is the court below, whose words the record has.
+    pub fn speaks_of_other_case(&self, quotation: &Range<usize>) -> bool {
+        self.speaks_of_case(quotation)
+            && !self.words_beside(quotation).into_iter().any(|it| BELOW.is_match(it))
+    }
+
+    /// The words that lead to a mention, back to the citation before it or to the start of the sentence before its own.
+    pub fn words_before(&self, place: usize) -> &str {
+        const NEAR_BYTES: usize = 400;
+        let (text, end) = (&self.prose.text, self.mentions[place].bytes.start);
+        let lead = signal_before(text, end).0;
+        let sentence = self.sentences[..self.sentences.partition_point(|&it| it < lead)].last();
+        let cited = place.checked_sub(1).map(|last| self.mentions[last].tail_end).filter(|&it| it <= end);
+        let floor = text.ceil_char_boundary(end.saturating_sub(NEAR_BYTES));
+        &text[floor.max(sentence.copied().max(cited).unwrap_or(0))..end]
     }
 
     /// Whether its sentence speaks of a case or cites one, or a citation of one follows that sentence or is in its note.

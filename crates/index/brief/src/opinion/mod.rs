@@ -12,12 +12,14 @@ pub(crate) use pattern::Pattern;
 use search::{Budget, Rigour, Search};
 use tidemark_text::{Layout, Part, Query};
 
-use crate::{Pin, Quotation, draft::split_citation};
+use crate::{Pin, Quotation, Voice, draft::split_citation};
 
 /// For all of one opinion's quotations. It is about a second's work.
 const BUDGET_LETTERS: usize = 1 << 30;
 /// Of the places that have a quotation.
 const MOST_PLACES: usize = 1000;
+/// Of one pin, whose opinions are looked at.
+const MOST_PAGES: usize = 16;
 /// A page has more, so a text has no more pages after its last mark than it has of these.
 const LEAST_PAGE_BYTES: usize = 1000;
 
@@ -45,11 +47,21 @@ pub struct Quoted {
     pub pages: Option<[String; 2]>,
     pub is_pin_right: Option<bool>,
     pub part: Option<Part>,
+    /// It is in a separate opinion that the draft does not give it to, or the reverse.
+    pub is_misattributed: bool,
 }
 
 /// `364A` counts as 364.
 fn page_number(label: &str) -> Option<u32> {
     label.trim_end_matches(char::is_alphabetic).parse().ok()
+}
+
+/// Up to the end of its paragraph, or to the first stop after a word in lower case.
+fn first_sentence(text: &str) -> &str {
+    let paragraph = text.split("\n\n").next().unwrap_or_default();
+    let is_last =
+        |&at: &usize| paragraph[..at].rsplit(' ').next().is_some_and(|it| it.starts_with(char::is_lowercase));
+    &paragraph[..paragraph.match_indices('.').map(|it| it.0).find(is_last).unwrap_or(paragraph.len())]
 }
 
 impl<'a> Opinion<'a> {
@@ -103,6 +115,30 @@ impl<'a> Opinion<'a> {
         }
         let further = 1 + (self.text.len() - bytes.start) / LEAST_PAGE_BYTES;
         (pin.last_page() > last + further as u32).then_some(false)
+    }
+
+    /// Whether the opinion that has this byte may be the one that the draft speaks of.
+    fn is_spoken_by(&self, at: usize, voice: &Voice) -> bool {
+        const HEADING_BYTES: usize = 300;
+        let (part, headings) = (self.layout.part(&(at..at + 1)), self.layout.headings());
+        // The first is the caption's.
+        let start = headings[1..headings.partition_point(|&it| it <= at)].last();
+        let near = start
+            .map_or("", |&start| &self.text[start..self.text.floor_char_boundary(start + HEADING_BYTES)]);
+        voice.fits(part, first_sentence(near))
+    }
+
+    /// Whether one of the pin's pages has nothing of the opinion that the draft speaks of, or else the whole text has not.
+    pub fn is_misattributed(&self, citation: &str, pin: Option<&Pin>, voice: &Voice) -> bool {
+        let starts =
+            pin.filter(|_| self.is_paged_as(citation)).into_iter().flat_map(Pin::starts).take(MOST_PAGES);
+        let pages = starts.filter_map(|page| self.layout.page(&page.to_string()));
+        let is_anothers = |bytes: Range<usize>| {
+            let headings = self.layout.headings();
+            let [from, to] = [bytes.start, bytes.end].map(|at| headings.partition_point(|&it| it < at));
+            !headings[from..to].iter().chain([&bytes.start]).any(|&at| self.is_spoken_by(at, voice))
+        };
+        pages.chain(voice.is_separate().then_some(0..self.text.len())).any(is_anothers)
     }
 
     fn search<'s>(text: &'s str, letters: &'s [OnceCell<Letters>; 2], is_whole: bool) -> Search<'s> {
@@ -163,13 +199,20 @@ impl<'a> Opinion<'a> {
                 pages: pages.map(|pages| pages.map(String::from)),
                 is_pin_right: pin.zip(numbers).map(|(pin, pages)| pin.touches(&pages)),
                 part: self.layout.part(&bytes),
+                is_misattributed: !self.is_spoken_by(bytes.start, &quotation.voice),
                 source: Some(bytes),
             }
         });
         // The page is wrong only if it is so for every place.
         let rank = |it: &Quoted| {
             let pin = it.is_pin_right.map_or(1, |is_right| if is_right { 0 } else { 2 });
-            (pin, it.part != Some(Part::Majority), it.pages.is_none(), it.source.as_ref().map(Range::len))
+            (
+                pin,
+                it.is_misattributed,
+                it.part != Some(Part::Majority),
+                it.pages.is_none(),
+                it.source.as_ref().map(Range::len),
+            )
         };
         if let Some(best) = each.min_by_key(rank) {
             return Ok(best);

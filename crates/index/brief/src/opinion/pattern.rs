@@ -1,8 +1,14 @@
 //! A quotation as runs of letters that its source must have, and the liberties that it takes between them.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
 use tidemark_text::citations_in;
 
-use super::{letters::Letters, sense::is_negation};
+use super::{
+    letters::Letters,
+    sense::{is_negation, is_weighty},
+};
 
 /// Brackets stand for up to this many more words than they have.
 const FURTHER_REPLACED_WORDS: usize = 8;
@@ -25,6 +31,10 @@ pub struct Joint {
     pub given: Vec<Vec<u8>>,
     /// Those begin with a capital in mid-sentence, as `[ERISA]` does.
     pub gives_a_name: bool,
+    /// Its brackets have nothing but a citation, or part of one.
+    pub is_reference: bool,
+    /// The opinion has those words elsewhere, beside the same word of the quotation.
+    pub is_own_phrase: bool,
     /// A citation may have been left out here.
     pub may_omit_citation: bool,
 }
@@ -57,6 +67,21 @@ fn ellipsis(text: &str) -> Option<usize> {
     let sign = text.chars().next().filter(|sign| matches!(sign, '.' | '*'))?;
     let run = &text[..text.len() - text.trim_start_matches([sign, ' ', '\n']).len()];
     (run.matches(sign).count() >= 3).then_some(run.len())
+}
+
+/// As `v. Ohio, 392 U.S. 1`, `28 U.S.C.`, `(1976)`, `Section` and `(2)` are.
+fn is_part_of_citation(text: &str) -> bool {
+    static SIGN: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?:^| )v\.(?: |$)|[0-9] [A-Z]\w{0,4}\.|\([0-9]{1,4}\)[.,]?$|^Section$")
+            .expect("the pattern is valid")
+    });
+    let is_own = |word: &str| {
+        let folded = word.to_lowercase();
+        (!word.starts_with(char::is_lowercase) || ["v", "at", "of", "n"].contains(&word))
+            && !is_negation(folded.as_bytes())
+            && (word.starts_with(char::is_numeric) || !is_weighty(folded.as_bytes()))
+    };
+    SIGN.is_match(text) && text.split(|it: char| !it.is_alphanumeric()).all(is_own)
 }
 
 impl Runs {
@@ -99,6 +124,7 @@ impl Runs {
                     .trim_matches(['(', ')'])
                     .parse()
                     .is_ok_and(|year: u16| (1700..2100).contains(&year));
+            joint.is_reference = joint.words == 0 && is_part_of_citation(inside);
             let is_remark = inside.trim() == "sic" || inside.contains("omitted");
             joint.given.extend(
                 given

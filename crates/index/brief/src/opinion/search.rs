@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use memchr::memmem::Finder;
+use memchr::memmem::{Finder, find_iter};
 use tidemark_text::citations_in;
 
 use super::{
@@ -297,9 +297,27 @@ impl Search<'_> {
         std::iter::successors(Some(at), earlier).take(words + 1).last().unwrap_or(at)..at
     }
 
+    /// Whether the joint adds a citation, writes out a short form such as `supra, at 12`, or leaves out a label such as `(2)`.
+    fn only_touches_citation(&self, joint: &Joint, hidden: Range<usize>) -> bool {
+        let is_short_form = |word: &[u8]| word == b"at" || SHORT_FORMS.iter().any(|it| it.as_bytes() == word);
+        let is_number = |word: &[u8]| word.iter().all(u8::is_ascii_digit);
+        let words = Vec::from_iter(self.letters.words(hidden.clone()).take(SENTENCE_WORDS));
+        if joint.has_ellipsis {
+            let is_label = || self.between(hidden.start, hidden.end).contains(" (");
+            return joint.given.is_empty() && matches!(words[..], [only] if only.len() == 1 && is_label());
+        }
+        let is_cited = words.first().is_some_and(|it| is_short_form(it))
+            && words.iter().all(|it| is_short_form(it) || is_number(it));
+        let is_first_page = words == [b"at"] && joint.given.iter().all(|it| is_number(it));
+        is_first_page || (joint.is_reference && (words.is_empty() || is_cited))
+    }
+
     /// Whether a joint between two runs surely says what the `hidden` letters do.
     fn is_harmless_within(&self, joint: &Joint, hidden: Range<usize>) -> bool {
         if self.rigour != Rigour::Harmless {
+            return true;
+        }
+        if self.only_touches_citation(joint, hidden.clone()) {
             return true;
         }
         // An added `[must]` may repeat one that stands earlier in the sentence.
@@ -348,7 +366,8 @@ impl Search<'_> {
 
     fn may_replace(&self, joint: &Joint, given: &[&[u8]], hidden: Range<usize>) -> bool {
         let earliest = self.letters.edge_before(hidden.start.saturating_sub(RECALLED_LETTERS));
-        let earlier = Vec::from_iter(self.letters.words(earliest..hidden.start));
+        let own = given.iter().copied().filter(|_| joint.is_own_phrase);
+        let earlier = Vec::from_iter(self.letters.words(earliest..hidden.start).chain(own));
         may_stand_for(given, joint.gives_a_name, &self.written_words(hidden), &earlier)
     }
 
@@ -369,8 +388,45 @@ impl Search<'_> {
         if self.rigour != Rigour::Harmless || Self::reach_at_an_end(joint) == 0 {
             return true;
         }
+        // Where the sentence ends too, the brackets replace nothing.
+        let only_adds = joint.is_reference || (joint.is_own_phrase && near(1).is_empty());
         self.negations(near(Self::reach_at_an_end(joint))) <= joint.negations
-            && (joint.given.is_empty() || self.may_replace_some(joint, near))
+            && (joint.given.is_empty() || only_adds || self.may_replace_some(joint, near))
+    }
+
+    /// The joints, each with whether its words complete a phrase of the opinion, as those of `the right [to vote]` may.
+    fn with_own_phrases(
+        &self,
+        Runs { runs, joints }: &Runs,
+        budget: &mut Budget,
+    ) -> Result<Vec<Joint>, TooHard> {
+        let mut joints = joints.clone();
+        for (place, joint) in joints.iter_mut().enumerate().filter(|_| self.rigour == Rigour::Harmless) {
+            let may_deny = |word: &Vec<u8>| {
+                NEGATING_PREFIXES.iter().any(|it| word.len() > it.len() + 3 && word.starts_with(it))
+            };
+            if joint.given.is_empty() || joint.given.iter().any(may_deny) {
+                continue;
+            }
+            let before = runs[..place]
+                .last()
+                .and_then(|run| run.words(run.edge_before(run.len() - 1)..run.len()).next());
+            let after = runs.get(place).and_then(|run| run.words(0..run.len()).next());
+            let given = joint.given.concat();
+            let before = before.filter(|it| !is_filler(it)).map(|word| [word, &given].concat());
+            let after = after.filter(|it| !is_filler(it)).map(|word| [&given, word].concat());
+            for phrase in before.into_iter().chain(after) {
+                budget.spend(self.letters.len() / 8)?;
+                let is_whole = |at: usize| {
+                    self.letters.is_edge(at)
+                        && self.letters.is_edge(at + phrase.len())
+                        && !(at + 1..at + phrase.len())
+                            .any(|at| self.letters.is_edge(at) && self.begins_clause(at))
+                };
+                joint.is_own_phrase |= find_iter(&self.letters.bytes, &phrase).take(16).any(is_whole);
+            }
+        }
+        Ok(joints)
     }
 
     /// How many words a joint at either end of a quotation stands for.
@@ -406,11 +462,8 @@ impl Search<'_> {
     }
 
     /// The letters of each match, in the order of their ends.
-    pub fn all(
-        &self,
-        Runs { runs, joints }: &Runs,
-        budget: &mut Budget,
-    ) -> Result<Vec<Range<usize>>, TooHard> {
+    pub fn all(&self, written: &Runs, budget: &mut Budget) -> Result<Vec<Range<usize>>, TooHard> {
+        let (runs, joints) = (&written.runs, &self.with_own_phrases(written, budget)?);
         let Some(first) = runs.first() else { return Ok(Vec::new()) };
         let mut found = Vec::new();
         for at in self.places((first, &Finder::new(&first.bytes)), 0..self.letters.len(), budget)? {

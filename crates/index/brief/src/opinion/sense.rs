@@ -7,6 +7,8 @@ use std::sync::LazyLock;
 
 use foldhash::HashSet;
 
+use crate::court::is_state;
+
 const NEGATIONS: &str = "barely cannot hardly neither never no nobody none nor not nothing nowhere rarely scarcely seldom without";
 /// These say whether, when, how often or how many.
 const WEIGHTY: &str = "absent after against all almost always alone before billion can could dozen eight eighteen eighty eleven every \
@@ -19,6 +21,8 @@ const DETERMINERS: &str = "a an her his its my one our said such that the their 
 const STAND_INS: &str = "appellant appellants appellee appellees he her here herself him himself his i it its itself me my one our \
     petitioner petitioners respondent respondents she so such that their them themselves there these they this those us we what \
     which who whom whose you your";
+/// These say nothing of their own, so they may stand for any words.
+const PRONOUNS: &str = "he her him his it its she their them they";
 /// A writer adds, drops and swaps these to fit a sentence to a new one.
 const LIGHT: &str = "a also am an are be been being did do does had has have however is said supra the then therefore thus was were \
     will would";
@@ -30,7 +34,7 @@ const ROLES: &str = "accused claimant defendant plaintiff";
 const IRREGULAR: &str = "arise/arose bear/bore begin/began bring/brought can/could choose/chose come/came draw/drew fall/fell \
     find/found forbid/forbade give/gave go/went hold/held keep/kept know/knew lead/led leave/left lie/lay lose/lost make/made \
     may/might mean/meant meet/met pay/paid run/ran say/said see/saw seek/sought speak/spoke stand/stood take/took teach/taught \
-    tell/told think/thought write/wrote";
+    tell/told think/thought uphold/upheld withdraw/withdrew write/wrote";
 const INFLECTIONS: &str = "' 's al ance ation d e ed en ence es ied ies ing ion ly ment n s s' t y";
 
 pub const NEGATING_PREFIXES: &[&[u8]] = &[b"un", b"in", b"im", b"il", b"ir", b"non", b"dis"];
@@ -131,6 +135,18 @@ pub fn may_stand_for(
             !added.iter().any(|it| it.ends_with(b"ly") && !earlier.contains(it))
         }
         (_, []) => added.iter().all(|own| earlier.iter().any(|it| is_same_word(it, own))),
+        _ if matches!(given, [only] if is_one_of!(*only, PRONOUNS)) => {
+            hidden.first().is_some_and(|it| is_determiner(it.0))
+                && !hidden.iter().any(|it| is_light(it.0) && !is_determiner(it.0))
+        }
+        ([only], _)
+            if without_possessive(only) == b"state"
+                && is_state(
+                    &lost.iter().flat_map(|it| without_possessive(it.0)).copied().collect::<Vec<_>>(),
+                ) =>
+        {
+            true
+        }
         // A party's name and its role may stand for each other, and a pronoun may stand for a name.
         (_, [only]) if is_role(only.0) && gives_a_name => !added.iter().any(|it| is_role(it)),
         _ => {

@@ -15,6 +15,15 @@ const PLACES: &[&[&str]] = &[&["city"], &["county", "cty", "cnty"], &["town"], &
 /// A party may be called by its office alone.
 const OFFICES: &[&str] = &["superintendent", "trustee", "warden"];
 
+/// Before another word of a name, these tell no party: `John Wiley & Sons` is not `John`.
+const FIRST_NAMES: &str = "albert alexander alfred alice andrew ann anna anne anthony arthur barbara benjamin betty carl charles \
+    daniel david donald dorothy edward eli elizabeth frank fred frederick george harold harry helen henry howard jack jacob james \
+    jane jean joe john johns jose joseph juan linda louis margaret maria mark martin mary michael patricia paul peter philip ralph \
+    raymond richard robert ruth samuel sarah stephen susan thomas walter william";
+/// After one of these, a title names a further party.
+const PARTY_LEADS: &[&str] =
+    &["and", "rel", "dba", "aka", "alias", "in", "ex", "matter", "re", "parte", "estate", "use"];
+
 /// In a shorter word, another letter surely makes another name: `Roe` and `Doe`.
 const LEAST_LETTERS_FOR_A_SLIP: usize = 5;
 /// Two letters are part of too many names.
@@ -50,6 +59,41 @@ struct Side {
     places: Vec<usize>,
     /// All of them, with links and endings.
     written: Vec<String>,
+    /// Each party that it names. What follows a comma is an office or a place.
+    members: Vec<Member>,
+}
+
+/// One of the parties of a side.
+#[derive(Clone, Debug, PartialEq)]
+struct Member {
+    /// The words that it goes by: a person's surname, a company's first name, or another body's first or last.
+    heads: Vec<PartyWord>,
+    /// Those of a person's name before the surname.
+    forenames: Vec<PartyWord>,
+}
+
+fn is_first_name(word: &PartyWord) -> bool {
+    FIRST_NAMES.split_whitespace().any(|it| it == word.spellings[0])
+}
+
+impl Member {
+    fn of(words: &[Spoken<'_>], is_company: bool) -> Self {
+        let mut own = Party::of(&Vec::from_iter(words.iter().map(|word| &*word.text))).words;
+        let is_initial = |word: &PartyWord| word.spellings[0].len() <= 2;
+        let is_person = !is_company
+            && !words.iter().skip(1).any(|word| ["of", "for", "to", "the"].contains(&&*word.text))
+            && own.iter().all(|word| word.kind == Kind::Telling || is_initial(word))
+            && own.last().is_some_and(|word| !is_initial(word));
+        if is_person {
+            return Self { heads: Vec::from_iter(own.pop()), forenames: own };
+        }
+        own.retain(|word| word.kind == Kind::Telling && !is_initial(word));
+        let first = own.iter().find(|word| !is_first_name(word)).or(own.first());
+        Self {
+            heads: first.into_iter().chain(own.last().filter(|_| !is_company)).cloned().collect(),
+            forenames: Vec::new(),
+        }
+    }
 }
 
 /// As `mfrs` is of `manufacturers`.
@@ -69,7 +113,14 @@ impl Side {
                 && first_letters >= LEAST_LETTERS_OF_A_SHORT_NAME
         };
         let party = Party::of(&Vec::from_iter(words.iter().map(|word| &*word.text)));
+        let is_lead = |word: &Spoken<'_>| PARTY_LEADS.contains(&&*word.text);
+        let goes_on = |one: &Spoken<'_>, next: &Spoken<'_>| {
+            next.text != "no"
+                && text.get(one.place.end..next.place.start).is_none_or(|gap| !gap.contains([',', '&', '(']))
+        };
+        let members = words.split(is_lead).filter_map(|words| words.chunk_by(goes_on).next());
         Self {
+            members: members.map(|words| Member::of(words, party.is_company)).collect(),
             abbreviated: words.iter().filter(is_abbreviated).map(|word| word.text.clone()).collect(),
             shortened_names: words
                 .iter()
@@ -155,8 +206,34 @@ impl Side {
         !SOVEREIGNS.contains(&&*self.letters) && self.written.iter().enumerate().any(adds)
     }
 
+    /// Whether it has only lesser words of the title, as `John` does of `John Smith`, and `Tube` of `Youngstown Sheet & Tube Co.`
+    ///
+    /// Several words tell a body, and so does any one in a name that `is_short`, such as `Overton Park` or `Hopkins`.
+    fn is_lesser(&self, title: &Self, is_short: bool) -> bool {
+        let words = Vec::from_iter(self.party.words.iter().filter(|word| word.spellings[0].len() > 1));
+        let is_forename = |own: &PartyWord| {
+            let mut all = title.members.iter().flat_map(|it| &it.forenames);
+            is_first_name(own) || all.any(|it| it.spellings[0] == own.spellings[0])
+        };
+        let tells_a_body = (is_short || words.len() > 1) && !words.iter().all(|it| is_forename(it));
+        title.members.first().is_some_and(|it| !it.heads.is_empty())
+            && !tells_a_body
+            && self.letters != title.letters
+            && words.iter().all(|own| self.is_had(own, title))
+            && !(OFFICES.contains(&&*self.letters) || self.is_lone(Kind::Government))
+            && !title.members.iter().flat_map(|it| &it.heads).any(|head| title.is_had(head, self))
+    }
+
+    /// As `MCFL` may be of `Massachusetts Citizens for Life`, and `UJO` of `United Jewish Organizations of Williamsburgh`.
+    fn may_be_initials_of(&self, title: &Self) -> bool {
+        let initials = String::from_iter(title.written.iter().filter_map(|it| it.chars().next()));
+        self.party.words.len() == 1
+            && self.letters.len() >= LEAST_LETTERS_OF_A_SHORT_NAME
+            && is_shortened(&self.letters, &initials)
+    }
+
     /// A brief's `State` may be a title's `Ohio`. A title's `State` does not show which one it is.
-    fn fit(&self, title: &Self) -> Fit {
+    fn fit(&self, title: &Self, is_short: bool) -> Fit {
         let is_sovereign = |side: &Self| SOVEREIGNS.contains(&&*side.letters);
         let is_state = |side: &Self| {
             side.is_lone(Kind::Government) && !side.party.words[0].spellings.contains(&"us".into())
@@ -206,11 +283,14 @@ impl Side {
             true if is_other_place || is_made_a_company || adds_a_title || self.adds_a_place(title) => {
                 Fit::Doubtful
             }
+            true if self.is_lesser(title, is_short) => Fit::Doubtful,
             true => Fit::Yes,
             // Titles shorten a party to a word such as `Commission`.
             false if title.is_lone(Kind::Common) => Fit::Doubtful,
             // Many names have the same initials.
-            false if title.is_initials_of(self) => Fit::Doubtful,
+            false if title.is_initials_of(self) || (is_short && self.may_be_initials_of(title)) => {
+                Fit::Doubtful
+            }
             false if !had.iter().all(is_initial) || self.has_slip(title) => Fit::Doubtful,
             false if (is_sovereign(title) && is_state(self)) || title.letters == "same" => Fit::Doubtful,
             false => Fit::No,
@@ -248,12 +328,15 @@ impl GivenName {
     fn fit_of_whole(&self, title: &str) -> Fit {
         let words = Spoken::all_of(title);
         let is_versus = |word: &Spoken<'_>| crate::citations::VERSUS.contains(&&*word.text);
-        let sides = Vec::from_iter(words.split(is_versus).map(|words| Side::of(title, words)));
+        let mut sides = Vec::from_iter(words.split(is_versus).map(|words| Side::of(title, words)));
+        // In a title of several cases, nothing shows where one's second party ends and the next one's first begins.
+        sides.iter_mut().skip(1).rev().skip(1).for_each(|side| side.members.clear());
         let best = match &self.second {
-            None => sides.iter().map(|side| self.first.fit(side)).max(),
-            Some(second) => {
-                sides.windows(2).map(|pair| self.first.fit(&pair[0]).min(second.fit(&pair[1]))).max()
-            }
+            None => sides.iter().map(|side| self.first.fit(side, !self.is_matter)).max(),
+            Some(second) => sides
+                .windows(2)
+                .map(|pair| self.first.fit(&pair[0], false).min(second.fit(&pair[1], false)))
+                .max(),
         };
         let most = if self.is_matter && sides.len() > 1 { Fit::Doubtful } else { Fit::Yes };
         best.unwrap_or(Fit::No).min(most)

@@ -42,6 +42,16 @@ impl<'a> Layout<'a> {
         self.parts.of_bytes(bytes)
     }
 
+    /// The bytes of the page with this label.
+    pub fn page(&self, label: &str) -> Option<Range<usize>> {
+        self.pages.labelled(label)
+    }
+
+    /// The byte at which each opinion begins, whether or not its part is known.
+    pub fn headings(&self) -> &[usize] {
+        &self.headings
+    }
+
     /// Whether an opinion's heading stands within the bytes, or they lead into the notes of another part.
     pub fn spans_opinions(&self, bytes: &Range<usize>) -> bool {
         let [first, last] = [bytes.start, bytes.end - 1].map(|at| self.parts.around(at).0);

@@ -130,6 +130,10 @@ impl<'a> Pages<'a> {
             .then(|| [&*touching[0].label, &*touching[touching.len() - 1].label])
     }
 
+    pub fn labelled(&self, label: &str) -> Option<Range<usize>> {
+        self.all.iter().find(|page| page.label == label).map(|page| page.bytes.clone())
+    }
+
     pub fn last(&self) -> Option<(&str, Range<usize>)> {
         self.all.last().map(|page| (&*page.label, page.bytes.clone()))
     }

@@ -147,6 +147,7 @@ impl Draft {
         let verdict = match citation.status {
             CitationStatus::NotFound => "NOT FOUND",
             CitationStatus::Other => "NOT PASSED",
+            CitationStatus::NameDiffers if citation.name_in_doubt => "NAME IN DOUBT",
             CitationStatus::NameDiffers => "NAME DIFFERS",
             CitationStatus::Found if citation.pin == Some(PinStatus::Wrong) => "NO SUCH PAGE",
             CitationStatus::Found if citation.other_year.is_some() => "WRONG YEAR",

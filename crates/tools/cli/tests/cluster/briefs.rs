@@ -103,7 +103,7 @@ async fn strict_passes_only_what_was_tested_and_the_command_says_whose_words_are
         std::fs::write(desk.path().join("draft.txt"), draft).unwrap();
         desk.run(&cluster, "check-brief draft.txt --strict").await
     };
-    let sound = "“The entry was an outrage.” Doe v. Roe, 500 U.S. 1 (1994). “The door was forced at night.” JA 12. \
+    let sound = "“The entry was an outrage.” Doe v. Roe, 500 U.S. 1 (1994) (Stahl, J., dissenting in part). “The door was forced at night.” JA 12. \
         See Electrical Fittings Corp. v. Thomas & Betts Co., 307 U.S. 241.";
     assert_says(
         &strictly(sound).await.unwrap(),
@@ -113,6 +113,7 @@ async fn strict_passes_only_what_was_tested_and_the_command_says_whose_words_are
         "See Varghese v. China Southern, Case No. 22-1461 (S.D.N.Y. 2023).",
         "See Harlow v. Venn, 114 S. Ct. 2000, 9999 (1994).",
         "See Electrical Fixtures Corp. v. Thomas Co., 307 U.S. 241.",
+        "“The entry was an outrage.” Doe v. Roe, 500 U.S. 1 (1994).",
     ] {
         assert_says(&strictly(untested).await.unwrap_err(), &["could not check 1 place"]);
     }
@@ -122,23 +123,71 @@ async fn strict_passes_only_what_was_tested_and_the_command_says_whose_words_are
 }
 
 #[tokio::test]
-#[should_panic(expected = "no fault is shown")]
 async fn a_client_that_reads_only_faults_learns_of_a_doubtful_name() {
     let cluster = Cluster::start().await;
     let session = cluster.load(&library()).await;
     let answer =
         check(&cluster, json!({"text": "See Harlot v. Venn, 512 U.S. 100.", "session": session})).await;
     assert!(each(&answer, "/status") == json!(["name_differs"]), "no fault is shown");
+    assert_eq!(
+        (each(&answer, "/name_in_doubt"), &answer["unchecked"][0]["reason"]),
+        (json!([true]), &json!("name"))
+    );
 }
 
 #[tokio::test]
-#[should_panic(expected = "a dissent passes for the holding")]
 async fn a_dissent_that_is_quoted_as_the_holding_is_listed() {
     let cluster = Cluster::start().await;
     let session = cluster.load(&library()).await;
     let text = "The Court held that “[n]o officer should escape.” Harlow v. Venn, 512 U.S. 100, 102 (1994).";
     let answer = check(&cluster, json!({"text": text, "session": session})).await;
-    assert!(each(&answer, "/quotation/status") != json!(["found"]), "a dissent passes for the holding");
+    assert_eq!(answer["unchecked"], json!([{"start": 50, "end": 90, "kind": "citation", "reason": "part"}]));
+    let owned = text
+        .replace("The Court held", "One Justice wrote")
+        .replace("(1994)", "(1994) (Stahl, J., dissenting)");
+    assert_eq!(check(&cluster, json!({"text": owned})).await["unchecked"], json!([]));
+}
+
+#[tokio::test]
+async fn a_court_is_listed_unless_the_filings_text_or_field_shows_it() {
+    let cluster = Cluster::start().await;
+    let headed =
+        case("headed", "Doe v. Roe", &["20 F.3d 1"], "United States Court of Appeals, Ninth Circuit.\n\nSo.");
+    let mut labelled = case("labelled", "Doe v. Roe", &["20 F.3d 2"], "So.");
+    labelled.fields["court"] = json!("ca9");
+    let session = cluster.load(&[headed, labelled, case("bare", "Doe v. Roe", &["20 F.3d 3"], "So.")]).await;
+    for (page, court, is_shown) in
+        [(1, "9th", true), (1, "2d", false), (2, "9th", true), (2, "2d", false), (3, "9th", false)]
+    {
+        let text = format!("See Doe v. Roe, 20 F.3d {page} ({court} Cir. 1994).");
+        let answer = check(&cluster, json!({"text": text, "session": session})).await;
+        assert_eq!(
+            answer["unchecked"][0]["reason"],
+            if is_shown { json!(null) } else { json!("court") },
+            "{text}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_page_mark_is_no_volume_to_a_count_or_to_cites() {
+    let cluster = Cluster::start().await;
+    let filings = [
+        case("case", "Harlow v. Venn", &["384 U.S. 1"], "So."),
+        case(
+            "other",
+            "A v. B",
+            &["514 U.S. 380"],
+            "In Stahl v. Ohio, 424 *384 U. S. 1 (1976), we upheld it.",
+        ),
+        case("citing", "C v. D", &["400 U.S. 1"], "See *Harlow v. Venn, *384 U. S. 1 (1966)."),
+    ];
+    let session = cluster.load(&filings).await;
+    for query in [json!({"cites": "case"}), json!({"text": "384 U.S. 1", "total": true})] {
+        let answer = cluster.post("/v1/search", with(query, json!({"session": session}))).await.unwrap();
+        let hits = answer["hits"].as_array().unwrap();
+        assert_eq!(Vec::from_iter(hits.iter().map(|hit| &hit["id"])), ["citing"]);
+    }
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ use tidemark_wire::shard::{Case, Fetched};
 use crate::routes::search::{part, star_page};
 
 const SOURCE_BYTES: usize = 2000;
+const COURT_FIELD: &str = "court";
 /// Of an uncited name with a title, in the whole draft. Each takes some microseconds. Names past that are listed.
 const MOST_COMPARISONS: usize = 100_000;
 
@@ -27,6 +28,8 @@ const MOST_COMPARISONS: usize = 100_000;
 pub struct Meant {
     pub candidates: Vec<Candidate>,
     naming: Naming,
+    /// The citation gives a court or a separate opinion.
+    has_author: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -41,7 +44,12 @@ enum Naming {
 }
 
 impl Meant {
+    /// Whether a filing's text is needed for its captions: of the parties, the court or the opinions.
     pub fn needs_caption(&self) -> bool {
+        self.is_misnamed() || self.has_author
+    }
+
+    fn is_misnamed(&self) -> bool {
         matches!(self.naming, Naming::Doubtful | Naming::Wrong)
     }
 }
@@ -65,6 +73,10 @@ struct Verdict {
     has_pages: Option<bool>,
     /// The filing's caption has the citation's names.
     has_names: bool,
+    /// The filing is of the citation's court.
+    has_court: bool,
+    /// Its quotations, or else its pages, are in another of the filing's opinions than the draft says.
+    is_misattributed: bool,
     /// One for each of the citation's, with whether its sense may be changed.
     quotations: Vec<(CheckedQuotation, bool)>,
 }
@@ -79,7 +91,7 @@ pub fn choose(draft: &Draft, shelf: &Shelf, cases: &[Case], places: &[usize]) ->
         title: cases[place].titles.first().cloned(),
         year: cases[place].year,
     };
-    let meant = |citation| {
+    let meant = |citation: &Citation| {
         let (places, naming) = match shelved.resolve(citation) {
             Resolved::Named(all) => (all, Naming::Right),
             Resolved::Unnamed(all) => (all, Naming::Missing),
@@ -88,7 +100,11 @@ pub fn choose(draft: &Draft, shelf: &Shelf, cases: &[Case], places: &[usize]) ->
             Resolved::Misnamed(place) => (vec![place], Naming::Wrong),
             Resolved::Unknown => return Meant::default(),
         };
-        Meant { candidates: places.into_iter().map(candidate).collect(), naming }
+        Meant {
+            candidates: places.into_iter().map(candidate).collect(),
+            naming,
+            has_author: citation.court.is_some() || citation.voice.is_separate(),
+        }
     };
     places.iter().map(|&place| (place, meant(&draft.citations[place]))).collect()
 }
@@ -126,21 +142,27 @@ impl Tested {
         draft: &Draft,
         citations: &[(usize, String)],
     ) -> Result<Self, TooHard> {
-        let [values] = tidemark_fields::values_of(&filing.fields, [&roles.citation]);
+        let [values, courts] =
+            tidemark_fields::values_of(&filing.fields, [&roles.citation, &COURT_FIELD.into()]);
+        let courts = Vec::from_iter(courts.iter().map(|value| &**value));
         let mut opinion = Opinion::new(text, &Vec::from_iter(values.iter().map(|value| &**value)));
         let (mut verdicts, caption) = (BTreeMap::new(), opinion.caption());
         for (place, own) in citations {
-            let Citation { pin, quotations, .. } = &draft.citations[*place];
+            let Citation { pin, quotations, court, voice, .. } = &draft.citations[*place];
             let pin = pin.as_ref().map(|it| &it.0);
+            let mut is_misattributed = quotations.is_empty() && opinion.is_misattributed(own, pin, voice);
             let mut find = |it| {
                 let quoted = opinion.find(it, own, pin)?;
                 let is_altered = quoted.is_altered;
+                is_misattributed |= quoted.is_misattributed;
                 Ok((checked(it, quoted, text), is_altered))
             };
             let quotations = quotations.iter().map(|it| find(&**it)).collect::<Result<_, _>>()?;
             let has_pages = pin.and_then(|pin| opinion.has_pages(own, pin));
             let has_names = draft.citations[*place].fit(caption.as_slice()) == Fit::Yes;
-            verdicts.insert(*place, Verdict { has_pages, has_names, quotations });
+            let has_court = court.as_ref().is_some_and(|it| it.0.is_of(text, &courts));
+            verdicts
+                .insert(*place, Verdict { has_pages, has_names, has_court, is_misattributed, quotations });
         }
         Ok(Self { filing, verdicts })
     }
@@ -177,7 +199,7 @@ impl Report {
                 let Tested { filing, verdicts } = tested.get(&candidate.key)?;
                 Some((candidate, filing, verdicts.get(&place).unwrap_or(&unread)))
             }));
-            let is_captioned = own.needs_caption() && witnesses.iter().any(|it| it.2.has_names);
+            let is_captioned = own.is_misnamed() && witnesses.iter().any(|it| it.2.has_names);
             witnesses.retain(|it| !is_captioned || it.2.has_names);
             let is_apart = |before: &Meant| {
                 let is_shared = |it: &Candidate| before.candidates.iter().any(|other| other.key == it.key);
@@ -236,19 +258,33 @@ impl Report {
         }
     }
 
+    fn name(
+        &mut self,
+        finding: &mut CheckedCitation,
+        &(candidate, filing, _): &Witness<'_>,
+        status: CitationStatus,
+    ) {
+        self.named.entry(candidate.key).or_insert_with(|| filing.clone());
+        (finding.status, finding.citation) = (status, candidate.citation.clone());
+        (finding.id, finding.title) = (Some(filing.id.clone()), candidate.title.clone());
+    }
+
     fn add(&mut self, citation: &Citation, naming: Naming, witnesses: &[Witness<'_>]) {
         // A case may be here several times: as each of its opinions, or once with pages or with more of its text.
-        let best = witnesses.iter().min_by_key(|(_, _, Verdict { has_pages, quotations, .. })| {
-            let count =
-                |is_so: fn(&CheckedQuotation) -> bool| quotations.iter().filter(|it| is_so(&it.0)).count();
-            let pages = has_pages.map_or(1, |has_them| if has_them { 0 } else { 2 });
-            (
-                count(|it| it.status == QuotationStatus::NotFound),
-                count(CheckedQuotation::has_fault),
-                pages,
-                count(|it| it.page.is_none()),
-            )
-        });
+        let best =
+            witnesses.iter().min_by_key(|(_, _, Verdict { has_pages, quotations, is_misattributed, .. })| {
+                let count = |is_so: fn(&CheckedQuotation) -> bool| {
+                    quotations.iter().filter(|it| is_so(&it.0)).count()
+                };
+                let pages = has_pages.map_or(1, |has_them| if has_them { 0 } else { 2 });
+                (
+                    count(|it| it.status == QuotationStatus::NotFound),
+                    count(CheckedQuotation::has_fault),
+                    pages,
+                    *is_misattributed,
+                    count(|it| it.page.is_none()),
+                )
+            });
         let all_pages = || witnesses.iter().map(|it| it.2.has_pages);
         let has_pages = match all_pages().any(|it| it == Some(true)) {
             true => Some(true),
@@ -265,16 +301,12 @@ impl Report {
         let is_belied =
             !witnesses.is_empty() && (has_pages == Some(false) || witnesses.iter().all(lacks_words));
         let naming = if naming == Naming::Doubtful && is_belied { Naming::Wrong } else { naming };
-        if naming == Naming::Doubtful || (naming == Naming::ByPage && has_pages.is_none()) {
-            self.list_citation(&citation.place, Some(UncheckedReason::Name));
-            citation.quotations.iter().for_each(|it| self.list_quotation(&it.place, None));
-            return;
-        }
         let mut finding = CheckedCitation {
             start: citation.place.start,
             end: citation.place.end,
             citation: citation.text.clone(),
             status: CitationStatus::NotFound,
+            name_in_doubt: false,
             id: None,
             title: None,
             pin: None,
@@ -282,13 +314,21 @@ impl Report {
             quotation: None,
             other_quotations: Vec::new(),
         };
+        if naming == Naming::Doubtful || (naming == Naming::ByPage && has_pages.is_none()) {
+            self.list_citation(&citation.place, Some(UncheckedReason::Name));
+            citation.quotations.iter().for_each(|it| self.list_quotation(&it.place, None));
+            // A client that reads only faults must not take it for sound.
+            if let Some(witness) = best.filter(|_| naming == Naming::Doubtful) {
+                self.name(&mut finding, witness, CitationStatus::NameDiffers);
+                self.citations.push(CheckedCitation { name_in_doubt: true, ..finding });
+            }
+            return;
+        }
         let best = best.filter(|_| naming != Naming::ByPage || has_pages == Some(true));
-        if let Some(&(candidate, filing, _)) = best {
-            self.named.entry(candidate.key).or_insert_with(|| filing.clone());
-            finding.status =
+        if let Some(witness @ (candidate, ..)) = best {
+            let status =
                 if naming == Naming::Wrong { CitationStatus::NameDiffers } else { CitationStatus::Found };
-            finding.citation = candidate.citation.clone();
-            (finding.id, finding.title) = (Some(filing.id.clone()), candidate.title.clone());
+            self.name(&mut finding, witness, status);
             finding.pin = (has_pages == Some(false)).then_some(PinStatus::Wrong);
             let years = citation.year.as_ref().zip(candidate.year);
             // Old cases are cited by their term, which may be the year before.
@@ -309,6 +349,14 @@ impl Report {
         }
         if finding.status == CitationStatus::Found {
             self.list_untested_parts(citation, &finding, naming, has_pages, best.and_then(|it| it.0.year));
+            if let Some((_, place)) =
+                citation.court.as_ref().filter(|_| !witnesses.iter().any(|it| it.2.has_court))
+            {
+                self.list_citation(place, Some(UncheckedReason::Court));
+            }
+            if best.is_some_and(|it| it.2.is_misattributed) {
+                self.list_citation(&citation.place, Some(UncheckedReason::Part));
+            }
         }
         let all = finding.other_quotations.iter().enumerate();
         let first = all.min_by_key(|(_, it)| {
