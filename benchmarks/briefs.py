@@ -146,7 +146,7 @@ def plainly(text: str) -> str:
 
 
 def is_misquoted(words: str, remarks: str, case: str) -> bool:
-    """Whether the case lacks a run of the words between brackets and ellipses, with no excuse such as `(cleaned up)`."""
+    """Whether the case lacks a run of words between brackets and ellipses, with no `(cleaned up)`."""
     runs = re.split(r"\S*\[[^]]*\]\S*|(?:\.\s*){3,}|…", words)
     is_excused = "——————" in words or re.search(r"omitted|cleaned up", words + remarks)
     return not is_excused and any(plainly(run) not in case for run in runs)
@@ -221,8 +221,8 @@ class Trial:
                 else "neither"
             )
             self.note("quotations found", is_found, *about, is_wanted=True)
-            cases = "|".join(plainly(self.reports.by_id[id].text) for id in it.ids)
-            if not is_misquoted(words, text[it.end : it.pin[1] + 150], cases):
+            texts = "|".join(plainly(self.reports.by_id[id].text) for id in it.ids)
+            if not is_misquoted(words, text[it.end : it.pin[1] + 150], texts):
                 self.note("verbatim quotations found", is_found, *about, is_wanted=True)
             for name in [f"  with {kind}", f"  cited in the form {it.form}"]:
                 self.counts[f"quotations found,{name}"][is_found] += 1
@@ -270,7 +270,7 @@ class Trial:
         answer = self.check(draft)
         for (it, (way, words)), place in zip(ways, places, strict=True):
             quotation = finding(answer, *place)[1]
-            is_found = quotation.get("status") == "found" and quotation["start"] >= place[0] - 2
+            is_found = quotation.get("status") == "found" and not listed(answer, place[0], place[0] + 2)
             if is_found and plainly(words) == plainly(quotation["source"]["text"]):
                 self.note("changed quotations that the case has too", True, words, text[it.start : it.end])
                 continue

@@ -130,7 +130,11 @@ def test_what_was_not_tested_is_never_green(page, draft, said):
 def test_a_quotation_is_green_only_if_it_is_known_to_be_the_courts(page):
     paste(page, "“No bailiff is immune here.” Split v. Bench, 400 U.S. 10, 12 (1968).")
     expect(page.locator(".finding.doubtful > small")).to_have_text(
-        "Quoted at 12, perhaps in a separate opinion"
+        [
+            "Quoted at 12, perhaps in a separate opinion",
+            "Not checked: it is another of the case's opinions than the draft says",
+            "Partly checked: Split v. Bench",
+        ]
     )
     expect(page.locator("#findings .success")).to_have_count(0)
     paste(page, "“A frisk is a search of the person.” Terry v. Ohio, 392 U.S. 1, 2 (1968).")

@@ -137,6 +137,14 @@ impl Side {
         }
     }
 
+    /// The dot that ends a title's party may be a full stop, so `MARTIN v. COLE.` bears out no `Coleman`.
+    fn end_with_stop(&mut self) {
+        let last =
+            self.written.last().filter(|it| it.len() >= LEAST_LETTERS_OF_A_SHORT_NAME && !it.contains(' '));
+        self.abbreviated.retain(|it| Some(it) != last);
+        self.shortened_names.retain(|it| Some(it) != last);
+    }
+
     fn shortens(&self, own: &PartyWord, other: &PartyWord, takes_initials: bool) -> bool {
         let written = &own.spellings[0];
         // An initial bears out no telling word, though a party may have nothing else: `B. & O. R. Co.`
@@ -329,6 +337,7 @@ impl GivenName {
         let words = Spoken::all_of(title);
         let is_versus = |word: &Spoken<'_>| crate::citations::VERSUS.contains(&&*word.text);
         let mut sides = Vec::from_iter(words.split(is_versus).map(|words| Side::of(title, words)));
+        sides.iter_mut().for_each(Side::end_with_stop);
         // In a title of several cases, nothing shows where one's second party ends and the next one's first begins.
         sides.iter_mut().skip(1).rev().skip(1).for_each(|side| side.members.clear());
         let best = match &self.second {
