@@ -75,6 +75,13 @@ impl DenseSegment {
         entry.checked_sub(self.rows()).map_or(entry, |second| self.owners.entry::<U32>(second as usize).get())
     }
 
+    /// The rows of some entries of one run, if they are second entries.
+    #[inline(always)]
+    pub(super) fn owners_of(&self, entries: &Range<u32>) -> Option<&[U32]> {
+        let first = entries.start.checked_sub(self.rows())? as usize;
+        Some(self.owners.entries(first..first + entries.len()))
+    }
+
     /// Puts each entry's row in its place.
     pub(super) fn entries_to_rows(&self, entries: &mut [u32]) {
         // Mostly none is a second entry, which SIMD tells in a few steps.

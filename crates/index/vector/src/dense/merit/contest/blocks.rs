@@ -3,6 +3,7 @@
 //! Their sketches go first, and rule out nearly all. A crowd's sketches rule out few. Its rows lie side by side, so they go
 //! through the [`Sieve`] first, and only the sketches of what is left are read. Either order drops only what cannot matter.
 
+use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
 
 use super::{Contest, MOST_PASSED};
@@ -14,7 +15,7 @@ use crate::{
         sieve::{Limits, Sieve},
     },
     kernel::{BLOCK_ROWS, Block, Blocks, Passed, rows_ahead},
-    ranks::retain_passing,
+    ranks::extend_passing,
 };
 
 /// Entries are a crowd if one in this many passes.
@@ -25,6 +26,8 @@ const LEAST_UNGATED_CROWD: usize = 8192;
 const SAMPLED_ONE_IN: usize = 32;
 /// A crowd is sifted in pieces that double from the first of these sizes to the second, since the gate rises fastest at first.
 const PIECE_ROWS: [usize; 2] = [256, 2048];
+/// Sifting a row takes as long as clearing this many bits.
+const BITS_A_ROW: usize = 1024;
 /// What is left of a crowd is tested once it is this many entries.
 const MOST_LEFT: usize = 192;
 
@@ -35,9 +38,12 @@ pub(super) struct Crowd {
     pub is_met: bool,
     piece_rows: usize,
     sieve: Sieve,
-    /// A piece: entries of one segment, each with its bar, and their rows.
-    entries: Vec<(u32, f32)>,
+    /// A piece: entries of one segment, each with its bar and row, and then those rows alone.
+    entries: Vec<(u32, f32, u32)>,
     rows: Vec<u32>,
+    /// By segment: how many second entries it has sifted. Once those are many, it notes the rows that it has ruled out.
+    seconds: Vec<usize>,
+    ruled_out: Vec<FixedBitSet>,
     left: Blocks,
 }
 
@@ -116,21 +122,15 @@ impl<C: DenseCollector> Contest<'_, C> {
     }
 
     fn sift_crowd(&mut self, blocks: &Blocks, crowd: &mut Crowd) -> Result<(), Stopped> {
-        for (all, are_runs) in [(&blocks.runs, true), (&blocks.lists, false)] {
+        crowd.seconds.resize(self.segments.len(), 0);
+        crowd.ruled_out.resize_with(self.segments.len(), FixedBitSet::new);
+        for (all, listed) in [(&blocks.runs, None), (&blocks.lists, Some(blocks))] {
             for mut own in all.chunk_by(|a, b| a.segment == b.segment) {
                 while let Some(&Block { segment, .. }) = own.first() {
                     crowd.piece_rows = (2 * crowd.piece_rows).clamp(PIECE_ROWS[0], PIECE_ROWS[1]);
                     let piece;
                     (piece, own) = own.split_at(own.len().min(crowd.piece_rows / BLOCK_ROWS));
-                    crowd.entries.clear();
-                    for block @ &Block { first, count, bar, .. } in piece {
-                        if are_runs {
-                            crowd.entries.extend((first..first + count).map(|entry| (entry, bar)));
-                        } else {
-                            let bars = blocks.bars[first as usize..].iter().copied();
-                            crowd.entries.extend(blocks.listed(*block).iter().copied().zip(bars));
-                        }
-                    }
+                    self.list_piece(segment as usize, (piece, listed), crowd);
                     self.sift_piece(segment as usize, crowd);
                     if self.passed.len() >= MOST_LEFT {
                         self.finish()?;
@@ -141,19 +141,49 @@ impl<C: DenseCollector> Contest<'_, C> {
         Ok(())
     }
 
-    fn sift_piece(&mut self, place: usize, Crowd { sieve, entries, rows, left, .. }: &mut Crowd) {
-        let segment = self.segments[place];
-        if let Some(gone) = &self.gone[place] {
-            retain_passing(entries, |&(entry, _)| !gone.contains(segment.row_of(entry) as usize));
+    /// Takes runs, or else lists with the blocks that have their entries. It leaves out the rows that are known not to matter.
+    fn list_piece(&self, place: usize, (piece, listed): (&[Block], Option<&Blocks>), crowd: &mut Crowd) {
+        let (segment, ruled_out) = (self.segments[place], &crowd.ruled_out[place]);
+        let gone = self.gone[place].as_deref().unwrap_or(ruled_out);
+        let judge = |entry, bar, row: u32| {
+            ((entry, bar, row), !(gone.contains(row as usize) | ruled_out.contains(row as usize)))
+        };
+        crowd.entries.clear();
+        for &block @ Block { first, count, bar, .. } in piece {
+            let entries = first..first + count;
+            if let Some(blocks) = listed {
+                let own = blocks.listed(block).iter().zip(&blocks.bars[first as usize..]);
+                extend_passing(&mut crowd.entries, own.map(|(&it, &bar)| judge(it, bar, segment.row_of(it))));
+                crowd.seconds[place] +=
+                    blocks.listed(block).iter().filter(|&&it| it >= segment.rows()).count();
+            } else if let Some(rows) = segment.owners_of(&entries) {
+                extend_passing(
+                    &mut crowd.entries,
+                    entries.zip(rows).map(|(it, row)| judge(it, bar, row.get())),
+                );
+                crowd.seconds[place] += rows.len();
+            } else {
+                extend_passing(&mut crowd.entries, entries.map(|row| judge(row, bar, row)));
+            }
         }
+    }
+
+    fn sift_piece(&mut self, place: usize, crowd: &mut Crowd) {
+        let Crowd { sieve, entries, rows, left, seconds, ruled_out, .. } = crowd;
+        let (segment, ruled_out) = (self.segments[place], &mut ruled_out[place]);
         rows.clear();
-        rows.extend(entries.iter().map(|&(entry, _)| entry));
-        segment.entries_to_rows(rows);
+        rows.extend(entries.iter().map(|&(.., row)| row));
         rows.iter().take(rows_ahead(segment.width())).for_each(|&row| segment.prefetch_coarse(row));
         let limits = Limits { gate: self.gate(), steering: self.boards.steering(self.segments_round) };
+        let kept = sieve.sift((place, segment), (rows, rows.len()), (&self.scorer, limits), self.collector);
+        // The limits only rise, and a row's other entry is in no earlier round.
+        if seconds[place] * BITS_A_ROW > segment.rows() as usize {
+            ruled_out.grow(segment.rows() as usize);
+            rows.iter().for_each(|&row| ruled_out.insert(row as usize));
+            kept.iter().for_each(|own| ruled_out.remove(own.row as usize));
+        }
         left.clear();
-        for own in sieve.sift((place, segment), (rows, rows.len()), (&self.scorer, limits), self.collector) {
-            let (entry, bar) = entries[own.place as usize];
+        for &(entry, bar, _) in kept.iter().map(|own| &entries[own.place as usize]) {
             left.rows.push(entry);
             left.bars.push(bar);
         }

@@ -182,6 +182,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         self.boards = boards;
         self.scores = scores;
         self.met.clear();
+        self.crowd = Crowd::default();
     }
 
     /// The pass's rows, ineligible ones too, whose scores are among those offered and which pass a test of score and trail.

@@ -27,6 +27,8 @@ const LEAST_CROWD: usize = 1024;
 const LEADING_ENTRIES: usize = 256;
 /// So many of the others show how many rows would have to be found.
 const TRIED_ENTRIES: usize = 64;
+/// After a batch that was mostly a crowd, so many cells of the next show whether it goes on.
+const SAMPLED_CELLS: usize = 4;
 
 impl<'a> TableReader<'a> {
     /// Reads the entries of some cells that have less of a lead than `below`. A few may be left waiting in `passed`.
@@ -37,6 +39,15 @@ impl<'a> TableReader<'a> {
         contest: &mut Contest<'_, impl DenseCollector>,
     ) -> Result<(), Stopped> {
         let before = self.passed.len();
+        if self.is_amid_crowd && batch.len() > SAMPLED_CELLS {
+            let sample = Vec::from_iter(batch.iter().copied().step_by(batch.len() / SAMPLED_CELLS));
+            self.read(&sample, contest.least_lead(), &contest.promises, usize::MAX);
+            if self.passed.drain(before..).len() * 2 > Self::entries_in(&sample) {
+                self.crowded.extend(batch.iter().map(|probed| probed.place));
+                return Ok(());
+            }
+        }
+        self.is_amid_crowd = false;
         self.read(batch, contest.least_lead(), &contest.promises, usize::MAX);
         if below < f32::INFINITY {
             self.passed.retain(|own| own.lead < below);
@@ -81,8 +92,11 @@ impl<'a> TableReader<'a> {
 
     /// So many rows can be found in less time than all the cells' rows can be sifted.
     fn most_usual(batch: &[Probed<'_>]) -> usize {
-        let entries: usize = batch.iter().map(|probed| probed.entries as usize).sum();
-        LEAST_CROWD.max(entries / FINDING_COST)
+        LEAST_CROWD.max(Self::entries_in(batch) / FINDING_COST)
+    }
+
+    fn entries_in(batch: &[Probed<'_>]) -> usize {
+        batch.iter().map(|probed| probed.entries as usize).sum()
     }
 
     /// Takes the batch's entries, which are in `passed` from `first` on. It leaves there those of the cells that it keeps.
@@ -111,6 +125,7 @@ impl<'a> TableReader<'a> {
             batch.iter().zip(costs).map(|(probed, cost)| cost > probed.entries as usize + CELL_COST),
         );
         let crowded = batch.iter().zip(&are_crowded).filter(|(_, is_crowded)| **is_crowded);
+        self.is_amid_crowd = 2 * crowded.clone().count() > batch.len();
         self.crowded.extend(crowded.map(|(probed, _)| probed.place));
         extend_passing(&mut self.passed, passed.iter().map(|own| (*own, !are_crowded[cell_of(own)])));
         Ok(())

@@ -22,8 +22,8 @@ use crate::{
         merit::{Contest, Promises},
     },
     kernel::{
-        BLOCK_ENTRIES, BLOCK_GROUPS, BLOCK_ROWS, Block, Blocks, ByteSet, ColumnBlock, GROUP_ENTRIES, Kernel,
-        Passed, Weighed,
+        BLOCK_ENTRIES, BLOCK_GROUPS, Block, Blocks, ByteSet, ColumnBlock, GROUP_ENTRIES, Kernel, Passed,
+        Weighed,
     },
     near_rank,
 };
@@ -124,6 +124,8 @@ pub struct TableReader<'a> {
     crowded: Vec<GroupedCell>,
     /// What an entry that passes has cost in the last crowd.
     entry_cost: Option<usize>,
+    /// Whether it gave up most of the last batch.
+    is_amid_crowd: bool,
 }
 
 impl<'a> TableReader<'a> {
@@ -147,6 +149,7 @@ impl<'a> TableReader<'a> {
             listed_cell: 0,
             crowded: Vec::new(),
             entry_cost: None,
+            is_amid_crowd: false,
         }
     }
 
@@ -419,7 +422,8 @@ impl<'a> TableReader<'a> {
         let Some(query) = &promises.columns else { return true };
         let offset = promises.columns_offset();
         // The greatest factors come last, and have the best rows.
-        let mut rest = self.columns.rchunks(if most == usize::MAX { most } else { BLOCK_ROWS });
+        let mut rest =
+            self.columns.rchunks(if most == usize::MAX { most } else { LARGE_CELL / BLOCK_ENTRIES });
         for blocks in rest.by_ref() {
             self.weighed.clear();
             self.kernel.weigh_columns(query, blocks, &mut self.weighed);
