@@ -1,11 +1,11 @@
 # A colleague's check told of a walled filing's name
 
 ## Found by
-A tester, a model. The model that fixed it found three more ways by reading.
+A tester, a model. The model that fixed it found two more ways by reading.
 
 ## How it showed
 A draft cited `Doe v. Southern Mills` at the citation of a walled `Doe v. Northern Mills`. A walled reader of its receipt saw no withheld finding, where an unknown citation gives one.
-A walled filing also showed as the other half of a parallel citation, before or after, and by answering for a name that had no citation.
+A walled filing also showed as the first half of a parallel citation, and by answering for a name that had no citation.
 
 ## Cause
 The receipt took out what it knew to be the hidden filing's. But a filing also shapes the findings around its own, and a doubtful name makes no finding at all.

@@ -18,6 +18,7 @@ use axum::{
     Router,
     extract::{ConnectInfo, Request},
 };
+use futures::TryFutureExt;
 use hyper::{
     body::Incoming,
     server::conn::{http1, http2},
@@ -41,7 +42,10 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::outflow::{LONGEST_WAIT, PIECE_BYTES};
+use super::{
+    outflow::{LONGEST_WAIT, PIECE_BYTES},
+    unsent::Unsent,
+};
 
 /// How long requests in flight get to finish when the gateway stops.
 pub const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -55,7 +59,8 @@ const BUFFER_BYTES: usize = 128 << 10;
 const LAST_ANSWERS_TIME: Duration = Duration::from_secs(600);
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// About what the thread finishes within the timeout while the cores are busy. More wait in the kernel.
+/// So many may wait for the thread, which is about what it finishes within the timeout while the cores are busy. More wait in the
+/// kernel. One that waits for its client costs the thread nothing, and does not count.
 const MAX_HANDSHAKES: usize = 1024;
 /// Leaves handshakes about a quarter of a core while the others want it all.
 const HANDSHAKE_NICE: i32 = 5;
@@ -80,7 +85,7 @@ pub struct Handshakes {
     _running: oneshot::Sender<()>,
 }
 
-/// Leave to make one handshake.
+/// A place in the thread's queue.
 pub struct Handshake {
     acceptor: TlsAcceptor,
     thread: Handle,
@@ -114,25 +119,32 @@ fn with_timeout<S: AsyncWrite>(socket: S) -> Pin<Box<TimeoutWriter<S>>> {
     Box::pin(socket)
 }
 
-pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, stopping: CancellationToken) {
+pub async fn serve(
+    socket: TcpStream,
+    tls: Option<Handshake>,
+    router: Router,
+    unsent: Unsent,
+    stopping: CancellationToken,
+) {
     let Ok(peer) = socket.peer_addr() else { return };
     let _ = socket.set_nodelay(true);
     // Else the kernel takes megabytes, and no more until a third have gone, so that a slow reader seems to have stalled.
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(PIECE_BYTES as u32);
     if let Some(Handshake { acceptor, thread, turn }) = tls {
         let socket = with_timeout(socket);
-        let handshake =
-            thread.spawn(async move { timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await });
+        let handshake = thread.spawn(async move {
+            drop(turn);
+            timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await
+        });
         let Ok(Ok(Ok(stream))) = handshake.await else { return };
-        drop(turn);
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        converse(Box::new(stream), is_http2, peer, router, stopping).await;
+        converse(Box::new(stream), is_http2, peer, router, unsent, stopping).await;
     } else {
         // Without TLS, an HTTP/2 client opens with "PRI", which is no HTTP/1.1 method.
         let mut start = [0; 3];
         let peeked = stopping.run_until_cancelled(timeout(HEADER_TIMEOUT, socket.peek(&mut start))).await;
         if let Some(Ok(Ok(_))) = peeked {
-            converse(with_timeout(socket), &start == b"PRI", peer, router, stopping).await;
+            converse(with_timeout(socket), &start == b"PRI", peer, router, unsent, stopping).await;
         }
     }
 }
@@ -143,6 +155,7 @@ async fn converse(
     is_http2: bool,
     peer: SocketAddr,
     router: Router,
+    unsent: Unsent,
     stopping: CancellationToken,
 ) {
     let service = TowerToHyperService::new(router);
@@ -161,9 +174,12 @@ async fn converse(
     }
     let last_request = Arc::new(Mutex::new(None));
     let idle = until_idle(last_request.clone());
+    let closing = CancellationToken::new();
+    let closed = closing.clone();
     let service = service_fn(move |request: Request<Incoming>| {
         *last_request.lock() = Some(Instant::now());
-        service.call(request)
+        let (unsent, closing) = (unsent.clone(), closing.clone());
+        service.call(request).map_ok(move |response| response.map(|body| unsent.count(body, &closing)))
     });
     let (reader, writer) = tokio::io::split(stream);
     let (written, gathered) = tokio::io::duplex(GATHER_BYTES);
@@ -184,7 +200,9 @@ async fn converse(
         Box::pin(run(connection, idle, &stopping)).await;
         Ok(())
     };
-    let _ = futures::future::try_join(conversation, write_gathered(gathered, writer)).await;
+    closed
+        .run_until_cancelled(futures::future::try_join(conversation, write_gathered(gathered, writer)))
+        .await;
 }
 
 /// Ends once no request has begun for [`HEADER_TIMEOUT`], with the time that those in flight may still take.
@@ -236,6 +254,7 @@ mod tests {
     use axum::{body::Body, routing::get};
 
     use super::*;
+    use crate::http::unsent::MOST_BYTES;
 
     fn connect() -> (DuplexStream, tokio::task::JoinHandle<()>) {
         let (client, server) = tokio::io::duplex(1 << 16);
@@ -243,7 +262,15 @@ mod tests {
         (
             client,
             tokio::spawn(async {
-                converse(server, true, ([127, 0, 0, 1], 1).into(), router, CancellationToken::new()).await
+                converse(
+                    server,
+                    true,
+                    ([127, 0, 0, 1], 1).into(),
+                    router,
+                    Unsent::default(),
+                    CancellationToken::new(),
+                )
+                .await
             }),
         )
     }
@@ -274,11 +301,47 @@ mod tests {
         client.set_recv_buffer_size(PIECE_BYTES as u32).unwrap();
         let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
         let (socket, router) = (listener.accept().await.unwrap().0, Router::new().route("/", get(answer)));
-        tokio::spawn(serve(socket, None, router, CancellationToken::new()));
+        tokio::spawn(serve(socket, None, router, Unsent::default(), CancellationToken::new()));
         client.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
         client.read_u8().await.unwrap();
         sleep(Duration::from_millis(200)).await;
         assert!(*taken.lock() <= 10 * PIECE_BYTES, "{} bytes", taken.lock());
+    }
+
+    /// A client takes the heads of its answers, and leaves their bodies unread.
+    #[tokio::test(start_paused = true)]
+    async fn unread_answers_past_the_bound_close_the_connections_that_have_waited_longest() {
+        static ANSWER: [u8; PIECE_BYTES] = [0; _];
+        let (router, unsent) = (Router::new().route("/", get(async || &ANSWER[..])), Unsent::default());
+        let ask = async |count| {
+            let (client, server) = tokio::io::duplex(1 << 16);
+            let peer = ([127, 0, 0, 1], 1).into();
+            let served =
+                converse(server, true, peer, router.clone(), unsent.clone(), CancellationToken::new());
+            let served = tokio::spawn(served);
+            let mut builder = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
+            let handshake = builder.initial_stream_window_size(1024).handshake(TokioIo::new(client));
+            let (mut sender, connection) = handshake.await.unwrap();
+            tokio::spawn(connection);
+            let mut answers = Vec::new();
+            for _ in 0..count {
+                let request = Request::get("http://localhost/").body(Body::empty()).unwrap();
+                answers.push(sender.send_request(request).await.unwrap());
+            }
+            (served, answers, sender)
+        };
+        let mut clients = Vec::new();
+        for place in 0..6 {
+            clients.push(ask(MOST_BYTES / (2 * PIECE_BYTES) / 4).await);
+            // The first reads all, and so holds nothing.
+            for answer in clients[place].1.extract_if(.., |_| place == 0) {
+                let read = axum::body::to_bytes(Body::new(answer.into_body()), usize::MAX).await;
+                assert_eq!(read.unwrap().len(), PIECE_BYTES);
+            }
+        }
+        sleep(Duration::from_secs(1)).await;
+        let closed = Vec::from_iter(clients.iter().map(|(served, ..)| served.is_finished()));
+        assert_eq!(closed, [false, true, false, false, false, false]);
     }
 
     #[tokio::test(start_paused = true)]

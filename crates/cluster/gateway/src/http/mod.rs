@@ -20,6 +20,7 @@ mod service;
 mod sessions;
 mod slow_searches;
 mod unread;
+mod unsent;
 
 pub use access::Access;
 pub use jwks::Tokens;

@@ -25,6 +25,7 @@ use super::{
     connection::{self, Handshakes, STOP_GRACE},
     jwks::{Jwks, Tokens},
     routes::router,
+    unsent::Unsent,
 };
 use crate::{
     gateway::Gateway,
@@ -137,7 +138,7 @@ impl Server {
     }
 
     async fn accept(&self, gateway: &Gateway, connections: &Arc<Semaphore>, stopping: &CancellationToken) {
-        let router = router(gateway.clone(), self.access.clone());
+        let (router, unsent) = (router(gateway.clone(), self.access.clone()), Unsent::default());
         while let Ok(permit) = connections.clone().acquire_owned().await {
             while MAX_CONNECTIONS as usize - connections.available_permits() > files_for_clients() {
                 sleep(ACCEPT_PAUSE).await;
@@ -145,8 +146,13 @@ impl Server {
             let handshake = OptionFuture::from(self.tls.as_ref().map(Handshakes::turn)).await;
             match self.listener.accept().await {
                 Ok((socket, _)) => {
-                    let connection =
-                        connection::serve(socket, handshake, router.clone(), stopping.child_token());
+                    let connection = connection::serve(
+                        socket,
+                        handshake,
+                        router.clone(),
+                        unsent.clone(),
+                        stopping.child_token(),
+                    );
                     gateway.env().spawn(async move {
                         connection.await;
                         drop(permit);
