@@ -90,8 +90,12 @@ impl RowHashes {
         let mut spellings = BTreeSet::new();
         for reading in Reading::of_stored(value) {
             self.alike.insert(field.read(&reading));
-            if let Reading::Text(plain) = reading {
-                spellings.extend([plain.to_ascii_uppercase(), plain]);
+            match reading {
+                Reading::Text(plain) => spellings.extend(likeliest_spellings(plain)),
+                Reading::Typed(number) if number.contains('.') && spelling::is_numeral(&number) => {
+                    self.alike.insert(field.spelled(&format!("{number}0")));
+                }
+                _ => {}
             }
         }
         if !spellings.is_empty() {
@@ -102,6 +106,17 @@ impl RowHashes {
         }
         self.alike.extend(spellings.iter().map(|it| field.spelled(it)));
     }
+}
+
+/// `de la cruz-7` may have been written so, in capitals or as `De La Cruz-7`, and each of those with an en dash.
+fn likeliest_spellings(plain: String) -> impl Iterator<Item = String> {
+    let befores = [' '].into_iter().chain(plain.chars());
+    let as_name =
+        |(letter, before): (char, char)| if before == ' ' { letter.to_ascii_uppercase() } else { letter };
+    let name = String::from_iter(plain.chars().zip(befores).map(as_name));
+    [plain.to_ascii_uppercase(), name, plain]
+        .into_iter()
+        .flat_map(|it| it.contains('-').then(|| it.replace('-', "–")).into_iter().chain([it]))
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -237,8 +252,13 @@ mod tests {
             ("24-CV-7", "24-cv-7"),
             ("1539", "1,539"),
             ("Lynch", "Stahl; Ly\u{ad}nch"),
+            ("99–43179", "99-43179"),
+            ("24–CV–7", "24-cv-7"),
+            ("De La Cruz", "DE LA CRUZ"),
+            ("12.50", "12.5"),
         ] {
-            let fields = Map::from_iter([("docket".into(), stored.into())]);
+            let value = serde_json::from_str(stored).unwrap_or_else(|_| Value::from(stored));
+            let fields = Map::from_iter([("docket".into(), value)]);
             let hashed = HashedFilter::of_spellings(&is(wanted.into()));
             assert!(hashed.may_match(&fields, &RowHashes::of(&fields)), "{wanted} {stored}");
         }
