@@ -298,7 +298,7 @@ pub struct Hit {
     pub reason: Option<Reason>,
     /// That of the keyword row. Only a receipt keeps it.
     #[serde(skip)]
-    pub stamp: tidemark_core::PutStamp,
+    pub stamp: tidemark_core::TextStamp,
 }
 
 pub type Scores = PerIndex<Option<f32>>;

@@ -22,6 +22,8 @@ pub enum DirectiveKind {
     /// The form that 0.5.0 gave the next.
     OneArrival,
     FirstArrivals,
+    /// From level 8 on.
+    Pasts,
 }
 
 impl DirectiveKind {
@@ -53,9 +55,10 @@ fn released_kinds_keep_their_numbers() {
         (ResplitNamed, 7),
         (OneArrival, 8),
         (FirstArrivals, 9),
+        (Pasts, 10),
     ] {
         assert_eq!(kind.encode(&5_u8), [number, 5][..]);
         assert_eq!([kind.decode(&[number, 5]), Handover.decode(&[number, 5])], [Some(5_u8), None]);
     }
-    assert_eq!([9, 10].map(|number| DirectiveKind::unknown(&[number])), [None, Some(11)]);
+    assert_eq!([10, 11].map(|number| DirectiveKind::unknown(&[number])), [None, Some(12)]);
 }

@@ -50,7 +50,7 @@ pub use lift::{Lift, Lifts};
 pub use models::{Model, Models};
 pub use numbering::{Numbering, Steps};
 pub use partitioning::{Partition, Partitioning};
-pub use put_stamp::{PutStamp, PutVersion};
+pub use put_stamp::{PutStamp, PutVersion, TextStamp};
 pub use ranking::{FieldRoles, RankingHistory, RoleChange};
 pub use read_terms::{Closure, Fence, ReadTerms, WholeThrough};
 pub use rounding::round_to_bytes;

@@ -17,6 +17,15 @@ const STEP_BITS: u32 = 11;
 #[serde(transparent)]
 pub struct PutStamp(pub u64);
 
+/// Tells a keyword row's text from others of its revision.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct TextStamp {
+    /// That of the put since which the index has had this very text.
+    pub first: PutStamp,
+    /// It is higher if the text was sent again.
+    pub last: PutStamp,
+}
+
 impl PutStamp {
     /// A put with this stamp replaces no put of its own revision from an earlier commit.
     pub const ZERO: Self = Self(0);

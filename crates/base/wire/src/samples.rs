@@ -38,6 +38,7 @@ fn released_messages_keep_their_bytes() {
 
         Prepare, Gather, GatherHits, Rerank, Fetch, Read, Missing, HoldCosts, GetDocument, GetGaps, GetStandings, List, Count,
         LookUp, Describe, ReadPassages, LackedDeletes, ListDoubts, CountWithheld, Inventory, ExportPuts, AnyPasses,
+        ExportPasts,
         EachPasses, ListChanges, ListGroups, ListRows, SampleFields, GetProgress, WatchProgress, GetCodebook, GetUsage,
         GetLacks, OwesHandover, DiskFails, GetMigration,
         LendFiles, CutLentFile, ReadLentFile, ReturnFiles, RelayRecords, RelayChanges,

@@ -184,6 +184,7 @@ calls! {
     439 Search: Rerank => Vec<Option<f32>>;
     449 Bulk: ListChanges => Vec<Changed>;
     467 Bulk: SampleFields => Vec<String>;
+    489 Bulk: ExportPasts => Pasts;
 }
 
 // Sent bare.

@@ -20,6 +20,7 @@ use tidemark_wire::{
     log::Awaited,
     map::{EightBitSettings, Settings},
     receipts::ReceiptKey,
+    shard::Pasts,
 };
 
 use crate::{
@@ -125,6 +126,14 @@ impl From<SealsOfFormat1> for Seals {
     }
 }
 
+/// A file of puts. It ends before their pasts if they have none, as all do before level 8.
+#[derive(Deserialize)]
+pub(crate) struct Puts {
+    pub puts: Vec<Put>,
+    #[serde(deserialize_with = "or_default")]
+    pub pasts: Pasts,
+}
+
 /// Numbered files of one index's puts, deletes or facts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
@@ -144,9 +153,21 @@ impl Series {
     }
 
     pub async fn append<T: Serialize>(&mut self, archive: &Archive, rows: &[T]) -> Result<()> {
-        archive.write(&self.name(self.files), &rows).await?;
+        self.append_file(archive, &rows, rows.len()).await
+    }
+
+    /// Writes a file of [`Puts`].
+    pub async fn append_puts(&mut self, archive: &Archive, puts: &[Put], pasts: Pasts) -> Result<()> {
+        match pasts.0.is_empty() {
+            true => self.append(archive, puts).await,
+            false => self.append_file(archive, &(puts, pasts), puts.len()).await,
+        }
+    }
+
+    async fn append_file(&mut self, archive: &Archive, contents: &impl Serialize, rows: usize) -> Result<()> {
+        archive.write(&self.name(self.files), contents).await?;
         self.files += 1;
-        self.rows += rows.len() as u64;
+        self.rows += rows as u64;
         Ok(())
     }
 
@@ -266,7 +287,7 @@ impl Backup {
         self.orders().await?;
         self.facts().try_for_each(|facts| count(facts.len())).await?;
         self.deletes().try_for_each(|(_, deletes)| count(deletes.len())).await?;
-        self.puts().try_for_each(|(_, puts)| count(puts.len())).await
+        self.puts().try_for_each(|(_, file)| count(file.puts.len())).await
     }
 
     pub(crate) async fn manifest(archive: &Archive) -> Result<Option<Manifest>> {
@@ -327,14 +348,16 @@ impl Backup {
         format!("{}/later", self.manifest.id)
     }
 
-    pub(crate) fn puts(&self) -> impl Stream<Item = Result<(Index, Vec<Put>)>> {
+    pub(crate) fn puts(&self) -> impl Stream<Item = Result<(Index, Puts)>> {
         read_files(self.manifest.puts.iter(), async |name| self.read_puts(&name).await)
     }
 
     /// Format 4 has no stamps, so its puts lose to any that a writer sends under the same revision.
-    async fn read_puts(&self, name: &str) -> Result<Vec<Put>> {
-        let stamped =
-            |puts: Vec<UnstampedPut>| puts.into_iter().map(|put| put.stamped(PutStamp::ZERO)).collect();
+    async fn read_puts(&self, name: &str) -> Result<Puts> {
+        let stamped = |puts: Vec<UnstampedPut>| Puts {
+            puts: puts.into_iter().map(|put| put.stamped(PutStamp::ZERO)).collect(),
+            pasts: Pasts::default(),
+        };
         self.archive.read_either(name, 4, stamped).await
     }
 }

@@ -4,10 +4,12 @@ use std::{cell::RefCell, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use tidemark_core::{CommitStamp, FilingFact, Index, PerIndex, SlotRange, limits::MAX_BATCH_OPS};
+use tidemark_core::{
+    CommitStamp, DocKey, FilingFact, Index, Level, PerIndex, SlotRange, limits::MAX_BATCH_OPS,
+};
 use tidemark_wire::{
     log::Owner,
-    shard::{ExportPuts, Inventory, Stocked},
+    shard::{ExportPasts, ExportPuts, Inventory, Pasts, Stocked},
 };
 use tokio::time::{Instant, sleep};
 
@@ -162,6 +164,20 @@ impl Copier<'_> {
         let _ = self.cluster.log.release_hold(&hold, None, Instant::now() + RELEASE_TIME).await;
     }
 
+    /// A level 7 backup has no place for them.
+    async fn pasts(&self, index: Index, at: &PerIndex<CommitStamp>, mut keys: &[DocKey]) -> Result<Pasts> {
+        let mut all = Pasts::default();
+        while !keys.is_empty() && self.cluster.env.level() >= Level::L8 {
+            let own = |slots: SlotRange| keys.partition_point(|&key| slots.contains(key));
+            let export =
+                |slots| ExportPasts { index, at: at.map(|it| it.commit), keys: keys[..own(slots)].into() };
+            let (answered, pasts) = self.cluster.ask(keys[0].slot(), at, export).await?;
+            all.0.extend(pasts.0);
+            keys = &keys[own(answered)..];
+        }
+        Ok(all)
+    }
+
     /// Returns the puts, deletes and facts of one index in one partition. If that is split meanwhile, its
     /// children supply the rest in turn.
     async fn copy(
@@ -198,7 +214,8 @@ impl Copier<'_> {
                     ExportPuts { index, at: request.at, keys: keys.collect() }
                 };
                 let (_, rows) = self.cluster.ask(rest[0].slot(), at, export).await?;
-                puts.append(self.archive, &rows).await?;
+                let pasts = self.pasts(index, at, &rest[..rows.len()]).await?;
+                puts.append_puts(self.archive, &rows, pasts).await?;
                 self.progress.inc(rows.len() as u64);
                 rest = &rest[rows.len()..];
             }

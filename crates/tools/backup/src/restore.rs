@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Backup, Cluster, Follower, Seals,
     cluster::Failure,
-    contents::FILES_AT_ONCE,
+    contents::{FILES_AT_ONCE, Puts},
     error::{Error, Result},
     offsets,
     sealing::Sealing,
@@ -194,7 +194,7 @@ impl<'a> Restore<'a> {
     async fn put(
         &self,
         index: Index,
-        mut puts: Vec<Put>,
+        Puts { mut puts, pasts }: Puts,
         sealing: &Sealing<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
@@ -213,7 +213,8 @@ impl<'a> Restore<'a> {
         partitions.dedup();
         let rows = puts.len() as u64;
         let mut commit = Commit::ZERO;
-        for submission in submissions(index, puts) {
+        for mut submission in submissions(index, puts) {
+            submission.directives.extend(pasts.directive_for(&submission.puts));
             commit = sealing.submit(index, submission).await?.commit;
         }
         let obstacle = |progress: &Progress| match progress.room {

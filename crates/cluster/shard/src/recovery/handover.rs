@@ -7,13 +7,11 @@
 use std::time::Duration;
 
 use tidemark_core::{
-    DocKey, FilingFact, Index, PerIndex, PutVersion, View,
-    limits::MAX_BATCH_OPS,
-    record::{Delete, Put},
+    DocKey, FilingFact, Index, Level, PerIndex, PutVersion, View, limits::MAX_BATCH_OPS, record::Delete,
 };
 use tidemark_env::{Lane, state_file::StateFileError};
-use tidemark_store::{FirstArrivals, Store};
-use tidemark_wire::shard::{ExportPuts, GetStandings, Inventory, ReadError, Standing, Stocked};
+use tidemark_store::Store;
+use tidemark_wire::shard::{ExportPasts, ExportPuts, GetStandings, Inventory, ReadError, Standing, Stocked};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -89,9 +87,9 @@ async fn compare_and_send(mut handover: Handover<'_>) -> Result<(), Ended> {
         let mut rest = &lacked[index][..];
         while !rest.is_empty() {
             let part = &rest[..rest.len().min(PUTS_AT_ONCE)];
-            let (puts, arrivals) = handover.insist(|| handover.export(index, part)).await?;
-            rest = &rest[puts.len()..];
-            handover.send(index, Contents::DatedPuts(puts, arrivals)).await?;
+            let (count, puts) = handover.insist(|| handover.export(index, part)).await?;
+            rest = &rest[count..];
+            handover.send(index, puts).await?;
         }
     }
     Ok(())
@@ -206,13 +204,19 @@ impl<'a> Handover<'a> {
         Ok(lacked)
     }
 
-    /// The puts of the first keys, and of one at least.
-    async fn export(&self, index: Index, keys: &[DocKey]) -> Result<(Vec<Put>, FirstArrivals), Obstacle> {
-        let request = ExportPuts { index, at: self.replica.store.applied()[index], keys: keys.to_vec() };
+    /// The puts of the first keys, and how many they are: one at least.
+    async fn export(&self, index: Index, keys: &[DocKey]) -> Result<(usize, Contents), Obstacle> {
+        let (at, has_pasts) = (self.replica.store.applied(), self.shard.env.level() >= Level::L8);
+        let request = ExportPuts { index, at: at[index], keys: keys.to_vec() };
         let export = move |store: &Store| {
             let puts = store.export_puts(&request, &|| false)?;
-            let arrivals = store.first_arrivals(index, &request.keys[..puts.len()])?;
-            Ok((puts, arrivals))
+            let keys = request.keys[..puts.len()].to_vec();
+            let arrivals = store.first_arrivals(index, &keys)?;
+            if !has_pasts {
+                return Ok((puts.len(), Contents::DatedPuts(puts, arrivals)));
+            }
+            let pasts = store.export_pasts(&ExportPasts { index, at, keys }, &|| false)?;
+            Ok((puts.len(), Contents::PutsWithPasts(puts, arrivals, pasts)))
         };
         self.on_store(export).await
     }

@@ -16,6 +16,7 @@ use tidemark_env::{
     state_file::{self, StateFileError, Version},
 };
 use tidemark_store::FirstArrivals;
+use tidemark_wire::shard::Pasts;
 
 const FOLDER: &str = "handover";
 /// The third and fourth differ only in having fewer kinds of [`Contents`].
@@ -48,6 +49,8 @@ pub(super) enum Contents<P = Put> {
     /// Only the fourth format has these.
     PutsWithOneTime(Vec<Put>, Vec<(DocKey, Timestamp)>),
     DatedPuts(Vec<Put>, FirstArrivals),
+    /// From level 8 on.
+    PutsWithPasts(Vec<Put>, FirstArrivals, Pasts),
 }
 
 /// The first format has the lost commit of each put in place of a stamp.
@@ -61,6 +64,7 @@ impl Parcel<(UnstampedPut, Commit), ()> {
             Contents::Facts(facts) => Contents::Facts(facts),
             Contents::PutsWithOneTime(puts, times) => Contents::PutsWithOneTime(puts, times),
             Contents::DatedPuts(puts, arrivals) => Contents::DatedPuts(puts, arrivals),
+            Contents::PutsWithPasts(puts, arrivals, pasts) => Contents::PutsWithPasts(puts, arrivals, pasts),
             Contents::Puts(puts) => Contents::Puts(puts.into_iter().map(stamped).collect()),
         };
         Parcel { partition, index, last_keyword_commit, contents, last_commit }
@@ -83,7 +87,10 @@ impl Parcel {
             Contents::Veils(veils) => ("0-veils", veils[0].key),
             // A settlement must follow the delete that came with it.
             Contents::Facts(facts) => ("0-withheld", facts[0].key()),
-            Contents::Puts(puts) | Contents::PutsWithOneTime(puts, _) | Contents::DatedPuts(puts, _) => {
+            Contents::Puts(puts)
+            | Contents::PutsWithOneTime(puts, _)
+            | Contents::DatedPuts(puts, _)
+            | Contents::PutsWithPasts(puts, ..) => {
                 (if self.index == Index::Keyword { "1" } else { "2" }, puts[0].key)
             }
         };

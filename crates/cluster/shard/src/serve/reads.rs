@@ -7,9 +7,10 @@ use tidemark_env::Kind::{Lookup, Search};
 use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
-    AnyPasses, Count, CountWithheld, Describe, EachPasses, ExportPuts, Fetch, Gather, GatherHits, Gathered,
-    GetDocument, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List, ListChanges, ListDoubts,
-    ListGroups, ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages, Rerank, SampleFields,
+    AnyPasses, Count, CountWithheld, Describe, EachPasses, ExportPasts, ExportPuts, Fetch, Gather,
+    GatherHits, Gathered, GetDocument, GetGaps, GetStandings, HoldCosts, Inventory, LackedDeletes, List,
+    ListChanges, ListDoubts, ListGroups, ListRows, LookUp, Missing, Prepare, Read, ReadError, ReadPassages,
+    Rerank, SampleFields,
 };
 
 use super::batches::{Job, Routes};
@@ -143,6 +144,15 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Search,
         |call| only(call.index, call.at, None),
         |call, job| job.read(|store| store.unless_walled()?.export_puts(call, job.stop)),
+    );
+    routes.add::<ExportPasts>(
+        Search,
+        |call| {
+            let mut needs = only(call.index, call.at[call.index], None);
+            needs.at.keyword = call.at.keyword;
+            needs
+        },
+        |call, job| job.read(|store| store.unless_walled()?.export_pasts(call, job.stop)),
     );
 }
 

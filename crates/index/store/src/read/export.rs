@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::{
-    Commit, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, View,
+    Commit, Commits, DocKey, Doubt, Index, PerIndex, PutStamp, PutVersion, View,
     record::{Delete, Put},
 };
-use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
+use tidemark_requests::{ExportPasts, ExportPuts, Inventory, Past, Pasts, ReadError, Stocked};
 
 use crate::{
     Store,
     formats::IndexFormat,
     index::IndexStore,
+    segment::Written,
     store::with_index,
     table::Ordinal,
     view::{Halt, Pinned, check},
@@ -165,6 +166,51 @@ impl Store {
     pub fn export_puts(&self, request: &ExportPuts, stop: &dyn Fn() -> bool) -> Result<Vec<Put>, ReadError> {
         let ExportPuts { index, at, keys } = request;
         self.answer(|| with_index!(self, *index, |store| self.export_index(store, *at, keys, stop)))
+    }
+
+    pub fn export_pasts(&self, request: &ExportPasts, stop: &dyn Fn() -> bool) -> Result<Pasts, ReadError> {
+        let ExportPasts { index, at, keys } = request;
+        self.answer(|| {
+            let rows = with_index!(self, *index, |store| self.first_puts(store, at[*index], keys, stop))?;
+            // A writer's put may overtake the restored text, so the vectors tell of its correction too.
+            let texts = match index {
+                Index::Keyword => rows.clone(),
+                Index::Dense | Index::Token => self.first_puts(&self.keyword, at.keyword, keys, stop)?,
+            };
+            let pasts = keys.iter().zip(rows).zip(texts).filter_map(|((&key, row), text)| {
+                let (version, Written { corrected, stamp_rise, .. }) = row?;
+                let text = text.filter(|(text, _)| text.revision == version.revision);
+                let corrected = corrected.or(text.and_then(|(_, written)| written.corrected));
+                (corrected.is_some() || stamp_rise > 0).then_some(Past {
+                    key,
+                    version,
+                    corrected,
+                    stamp_rise,
+                })
+            });
+            Ok(Pasts(pasts.collect()))
+        })
+    }
+
+    fn first_puts<F: IndexFormat>(
+        &self,
+        store: &IndexStore<F>,
+        at: Commit,
+        keys: &[DocKey],
+        stop: &dyn Fn() -> bool,
+    ) -> Result<Vec<Option<(PutVersion, Written)>>, ReadError> {
+        let (pinned, table) = (Pinned::new(store, at)?, &self.documents.table);
+        let first_put = |key| {
+            let ordinal = table.find(key)?;
+            let (version, born) =
+                table.lock(ordinal).held(F::INDEX, at).map(|it| (it.put_version(), it.born()))?;
+            let (segment, row) = pinned.row(ordinal, born).ok()?;
+            Some((version, segment.first_put(row)))
+        };
+        let found = keys.iter().map(|&key| check(stop).map(|()| first_put(key)));
+        let found = found.collect::<Result<_, _>>().map_err(Halt::from)?;
+        store.snapshot().check_readable(at)?;
+        Ok(found)
     }
 
     fn export_index<F: IndexFormat>(

@@ -1,7 +1,8 @@
 //! The put since which the index has held each row's revision and content, which is what a search with `since` goes by.
 //!
 //! For most rows that is their own. A row that the store moves to a new codebook, or that an earlier version split into words again, is born again, and keeps
-//! its writer's commit here. So does one that a writer puts again unchanged. Only a segment that has such a row has the sections.
+//! its writer's commit here. So does one that a writer puts again unchanged. Only a segment that has such a row, or a restored one whose
+//! stamp had risen, has the sections.
 
 use std::{io, num::NonZeroU64};
 
@@ -56,7 +57,7 @@ impl WrittenSections {
                 rows.clone().map(|(_, it)| it.text_hash.map_or(0, |hash| hash.0.get())).collect(),
             )?;
         }
-        if rows.clone().all(|(born, written)| born == written.commit) {
+        if rows.clone().all(|(born, written)| born == written.commit && written.stamp_rise == 0) {
             return Ok(());
         }
         let mut has_rises = false;

@@ -3,6 +3,7 @@
 mod cursors;
 mod missing;
 mod old_disk;
+mod walls;
 
 use std::{ops::Range, sync::Arc};
 

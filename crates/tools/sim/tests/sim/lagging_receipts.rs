@@ -88,9 +88,8 @@ async fn a_receipt_with_a_hit_that_nobody_has_released_does_not_wait() {
     assert!(!is_shown(&client, &receipt).await.unwrap());
 }
 
-/// An open bug: see journal/lifted-rules-and-spellings.md. The cited put is neither the first of its text nor the last.
+/// The cited put is neither the first of its text nor the last.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the released hit is withheld again")]
 async fn a_released_hit_whose_text_was_sent_again_is_shown_after_a_recovery() {
     release_a_text_that_was_sent_again_and_recover(false).await;
 }

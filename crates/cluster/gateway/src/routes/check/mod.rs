@@ -15,7 +15,7 @@ use serde_json::value::to_raw_value;
 use tidemark_api::{ApiError, CheckRequest, CheckResponse, CheckedCitation, Hit, Session, Unchecked};
 use tidemark_brief::{Draft, Shelf};
 use tidemark_core::{
-    DocKey, FieldRoles, Index, PerIndex, View,
+    DocKey, FieldRoles, Index, PerIndex, TextStamp, View,
     limits::{MAX_CANDIDATES, MAX_DRAFT_BYTES, MAX_DRAFT_CITATIONS},
 };
 use tidemark_env::Env;
@@ -146,7 +146,8 @@ async fn attempt(
     Ok((answer, named.into_values().map(hit).collect()))
 }
 
-fn hit(Fetched { id, revisions, stamp, fields, .. }: Fetched) -> Hit {
+fn hit(Fetched { id, revisions, stamp, first_stamp, fields, .. }: Fetched) -> Hit {
+    let stamp = TextStamp { first: first_stamp, last: stamp };
     let (fields, scores) = (stored_fields(fields), PerIndex::default());
     Hit { id, score: 0.0, scores, revisions, fields, snippet: None, passages: None, reason: None, stamp }
 }

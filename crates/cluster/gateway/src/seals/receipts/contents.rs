@@ -1,6 +1,6 @@
 //! Making a receipt of an answer, and reading the answer back.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -58,6 +58,10 @@ pub struct Contents<Hits, Figures = Stages, Check = Findings> {
     /// The stamp of each hit's keyword row, which tells that put from another of its revision.
     #[serde(default)]
     pub stamps: Vec<PutStamp>,
+    /// By their places among the hits and then the sources: the first stamps of the texts that were sent again. Receipts of 0.6.0
+    /// and earlier have none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub first_stamps: BTreeMap<usize, PutStamp>,
     /// Tells whether the receipt is from before a forced recovery.
     #[serde(default)]
     pub era: u64,
@@ -160,8 +164,12 @@ impl Issuer {
     ) -> Result<String, ApiError> {
         let Self { request, max_staleness_ms, wall, deadline, key, backlog } = self;
         let judged = Judged::now(*stages, None, max_staleness_ms);
-        let stamps = Vec::from_iter(hits.iter().map(|hit| hit.stamp));
-        let source_puts = Vec::from_iter(sources.iter().map(|it| (it.revisions, it.stamp)));
+        let stamps = Vec::from_iter(hits.iter().map(|hit| hit.stamp.last));
+        let all = hits.iter().chain(&sources).map(|it| it.stamp).enumerate();
+        let first_stamps = BTreeMap::from_iter(
+            all.filter(|(_, it)| it.first != it.last).map(|(place, it)| (place, it.first)),
+        );
+        let source_puts = Vec::from_iter(sources.iter().map(|it| (it.revisions, it.stamp.last)));
         let sources = Vec::from_iter(sources.iter().map(|it| it.fields.json().into()));
         let hits = to_raw_value(hits).expect("an answer is plain data");
         let bytes = [&hits, &request].into_iter().chain(&findings).map(|json| json.get().len()).sum();
@@ -169,8 +177,18 @@ impl Issuer {
         let longest = stages.map(|stage| Stage { staleness_ms: u64::MAX, ..*stage });
         let end_bytes = ending(longest).len();
         let begin = move || {
-            let contents =
-                Contents { request, hits, stamps, era, wall, sources, source_puts, findings, stages: () };
+            let contents = Contents {
+                request,
+                hits,
+                stamps,
+                first_stamps,
+                era,
+                wall,
+                sources,
+                source_puts,
+                findings,
+                stages: (),
+            };
             let json = serde_json::to_vec(&contents).expect("an answer is plain data");
             Unfinished::new(json.strip_suffix(b"null}").expect("the stages come last"), end_bytes)
         };

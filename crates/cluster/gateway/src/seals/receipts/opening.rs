@@ -3,7 +3,10 @@
 //! Deletes and withholdings bind in every view at once, but a view that lags lacks the latest releases and puts. If those may
 //! bring a hit back, it is judged again in a view that has all that was acknowledged.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::future::try_join;
 use tidemark_api::{ApiError, Fields, Hit, OpenedReceipt, ReceiptRequest, Session, Stage, Stages};
@@ -88,8 +91,10 @@ struct Case {
     stages: Stages,
     /// For each index, the time through which it has kept the commits of the receipt's history, if it may have lost any.
     kept_through: PerIndex<Option<Timestamp>>,
-    /// No ancestor gave it.
-    is_own: bool,
+    /// Its keyword commit is one that led to this cluster's, and was not lost or made after a backup.
+    is_in_line: bool,
+    /// See [`Contents::first_stamps`].
+    first_stamps: BTreeMap<usize, PutStamp>,
     /// For a receipt of 0.3.0 or earlier, which has no stamps: the highest that a cited row can have, if that is known.
     highest_stamp: Option<PutStamp>,
 }
@@ -123,10 +128,11 @@ impl Case {
         let hit = &self.cited[place];
         let is_that_put = match &hit.stamp {
             // A text that is sent again gets a new stamp. Another history may have had another text between the two.
-            Some(stamp) if self.is_own && self.kept_through.keyword.is_none() => {
-                (current.first_stamp..=current.stamp).contains(stamp)
+            Some(stamp) if self.is_in_line => (current.first_stamp..=current.stamp).contains(stamp),
+            Some(stamp) => {
+                let first = self.first_stamps.get(&place).unwrap_or(stamp);
+                [first, stamp].contains(&&current.first_stamp) || current.stamp == *stamp
             }
-            Some(stamp) => [current.first_stamp, current.stamp].contains(stamp),
             None => Some(current.first_stamp) <= self.highest_stamp,
         };
         is_that_put && current.revisions.keyword == hit.revisions.keyword && current.fields == hit.fields()
@@ -204,7 +210,7 @@ impl Gateway {
         let _turn = turn.map_err(|_| overloaded("too many receipts are being opened"))?;
         let (contents, key) = read(self.env(), ring, request.receipt, wanted.deadline).await?;
         let list = || (Cited::all_of(&contents), contents);
-        let (mut cited, Contents { request, hits, stages, era, wall, findings, .. }) =
+        let (mut cited, Contents { request, hits, stages, era, wall, findings, first_stamps, .. }) =
             off_thread(self.env(), wanted.deadline, list).await?;
 
         let keys = &Vec::from_iter(cited.iter().map(|it| it.key));
@@ -226,7 +232,10 @@ impl Gateway {
                 source.recall_revisions(standing, searched_at);
             }
         }
-        let case = Arc::new(Case { cited, orders, stages, kept_through, is_own, highest_stamp });
+        let mut forks = kept_through.keyword.into_iter().chain(key.losses.backup().map(|it| it.keyword));
+        let is_in_line = forks.all(|fork| stages.keyword.commit_time < fork);
+        let case =
+            Arc::new(Case { cited, orders, stages, kept_through, is_in_line, first_stamps, highest_stamp });
 
         let filter = reader.caller.key().filter().cloned();
         let is_from_beyond = filter.is_some() && wall != reader.caller.wall_mark();

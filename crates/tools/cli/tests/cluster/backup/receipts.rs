@@ -9,7 +9,7 @@ use super::{
     refusals::RESTORE,
     replays::force_recovery,
     settled,
-    two_clusters::{SMALL, restore},
+    two_clusters::{BRIEF, SMALL, restore},
 };
 use crate::{
     analyst::Desk,
@@ -198,6 +198,30 @@ async fn a_later_rules_match_returns_to_a_receipt_only_while_searches_show_that_
     settled(&cluster).await;
     assert_eq!(ids(&open(&cluster, &before).await), names([1]));
     assert_eq!(ids(&open(&cluster, &after).await), names(0..3));
+}
+
+#[tokio::test]
+async fn after_a_restore_a_receipt_knows_a_released_text_that_was_sent_again_from_another_draft() {
+    let (source, folder) = (Cluster::start_with(BRIEF, |_| {}).await, tempfile::tempdir().unwrap());
+    let (place, desk) = (Place::folder(folder.path()), Desk::new());
+    let [same, other] = [0, 1].map(|rank| in_docket(rank, 1, "sealed"));
+    let draft = Filing { text: "immunity, in full".into(), ..other.clone() };
+    let mut receipts = Vec::new();
+    for (round, second) in [&draft, &draft, &other, &draft].into_iter().enumerate() {
+        source.load(&[same.clone(), second.clone()]).await;
+        receipts.push(cite(&source, json!({})).await);
+        if round == 2 {
+            place.run("backup create", Some(&source)).await.unwrap();
+        }
+    }
+    let target = restore(&place, &source).await;
+    target.load(&[same, other]).await;
+    desk.run(&target, "seal --where docket=sealed --forever").await.unwrap();
+    release(&target, &[0, 1]).await;
+    settled(&target).await;
+    for (receipt, shown) in receipts.iter().zip([1, 1, 2, 1]) {
+        assert_eq!(ids(&open(&target, receipt).await), names(0..shown));
+    }
 }
 
 #[tokio::test]

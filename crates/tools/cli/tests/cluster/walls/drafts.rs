@@ -1,6 +1,7 @@
 //! Which draft's vectors a walled caller gets.
 
 use tidemark_core::TextHash;
+use tokio::process::Command;
 
 use super::*;
 
@@ -88,4 +89,27 @@ async fn a_hold_keeps_the_vectors_that_name_its_text_through_a_correction() {
         let revisions = [0, 1, 2].map(|place| read["documents"][place]["revision"].as_u64());
         assert_eq!(revisions, [None, Some(1), None], "{index}");
     }
+}
+
+#[tokio::test]
+async fn a_restore_remembers_which_halves_were_corrected() {
+    let (source, folder) = (start().await, tempfile::tempdir().unwrap());
+    let (texts, vectors) = INDEXES.split_at(1);
+    let [plain, new_text, new_vectors] = [0, 1, 2].map(Filing::ranked);
+    put(&source, &INDEXES, &[(&plain, None), (&new_text, None), (&new_vectors, None)]).await;
+    let new_text = Filing { text: "immunity, as amended".into(), ..new_text };
+    put(&source, texts, &[(&plain, None), (&new_text, None)]).await;
+    put(&source, vectors, &[(&plain, None), (&Filing { id: name(2), ..Filing::ranked(9) }, None)]).await;
+
+    let run = async |words: &[&str], cluster: &Cluster| {
+        let join = format!("--join={}", cluster.local.layout.seeds());
+        outcome(Command::new(PROGRAM).args(words).arg(folder.path()).arg(join)).await.unwrap();
+    };
+    run(&["backup", "create"], &source).await;
+    let (target, _desk, ann) = with_walled_analyst().await;
+    run(&["restore", &format!("--seals-from={}", source.local.layout.seeds())], &target).await;
+    let session = put(&target, &[], &[]).await;
+    assert_eq!((scored(&ann, &session).await, scored(&target, &session).await), (names([0]), names(0..3)));
+    let session = put(&target, vectors, &[(&new_text, Some(&*new_text.text))]).await;
+    assert_eq!(scored(&ann, &session).await, names([0, 1]));
 }
