@@ -15,8 +15,9 @@ A put may name its start, in `first_stamp`, as a patch does. It then replaces no
 - **A writer's own put** may land after its next call began. Python then names that put's commit. A pipe's raised stamp already beats nothing else.
 - **A late writer asks a gateway** which commit was the newest so many milliseconds ago. It goes by the latest that each commit can have been made. Late now means over 0.5 s.
 
-The first form of that answer took the later of what the gateway had heard by then, and what the log's elapsed time showed. `no_field_goes_back_while_nodes_fail` failed with it.
-The likely cause is a leader that stopped just after it had confirmed a put through the other gateway: this one had not heard, and elapsed time leaves out the election. So a commit is now also placed from earlier ones, by commit times and what those may have lost.
+`no_field_goes_back_while_nodes_fail` failed with the first form of that answer, which went by what the gateway had heard and by the log's elapsed time. The first guess was a leader that stopped just after it had confirmed a put through the other gateway, since elapsed time leaves out the election.
+So commits are now also placed from earlier ones, by commit times and what those may have lost. But the test still failed once in 24 runs.
+A log of the answers showed that they were right. The client took the higher of the answer and its own count, and a count that ends inside a jump of the numbers is far higher, yet stands for an earlier commit. It now prefers the answer there, and the test passed 72 runs of 72 at a load of about 80.
 
 ## What else was considered
 None of these was built.

@@ -314,6 +314,14 @@ def test_a_late_stamp_is_set_back_by_the_commits_that_its_delay_can_hold(monkeyp
     assert stamps.for_call(Start(0, 5)) == Stamp(stamp, may_be_low=stamp < 1000)
 
 
+@pytest.mark.parametrize(
+    ("known", "counted", "told", "stamp"),
+    [(0, 9, 7, 9), (0, 5, 7, 7), (0, 2**30, 0, 2**30), (0, 2**30, 7, 7), (2**30, 2**30, 7, 2**30)],
+)
+def test_a_gateways_stamp_is_preferred_to_one_that_was_counted_back_into_a_jump(known, counted, told, stamp):
+    assert Start(0, known).later(counted, told) == stamp
+
+
 def test_a_watermark_on_a_slow_link_is_given_more_commits_to_land_in(url: str, proxy: Proxy) -> None:
     proxy.delay_commits = 101
     with Client(proxy.url) as client, Client(url) as direct:

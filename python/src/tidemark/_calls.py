@@ -370,7 +370,7 @@ class Calls:
         if not stamp.may_be_low:
             return stamp
         told = yield from self._ask_for_stamp(index, start)
-        return stamp._replace(commit=max(stamp.commit, min(told, getattr(self.session, index))))
+        return stamp._replace(commit=start.later(stamp.commit, min(told, getattr(self.session, index))))
 
     def _ask_for_stamp(self, index: Index, start: Start) -> Call[int]:
         """A commit that had been made when the call began, or 0. No gateway of 0.6.0 can tell."""
@@ -386,7 +386,7 @@ class Calls:
                 )["stamp"]
                 if (delay := time.monotonic() - asked) <= LATE_ANSWER_SECONDS:
                     return max(commit, told)
-                commit = max(commit, start.counted_back(told, delay))
+                commit = max(commit, told and start.counted_back(told, delay))
         return commit
 
     def _get(self, path: str, url: str, seconds: float) -> Call[Json]:

@@ -51,6 +51,13 @@ class Start(NamedTuple):
             return known
         return max(commit - math.ceil(delay / COMMIT_GAP_SECONDS), known, 1)
 
+    def later(self, counted: int, told: int) -> int:
+        """Of a stamp that was counted back, and one that a gateway has given, or else 0."""
+        # A number that was counted back into a jump is high, but may stand for an earlier commit.
+        if told and counted - told >= LEAST_JUMP:
+            return max(told, min(self.known, counted))
+        return max(counted, told)
+
 
 class Stamp(NamedTuple):
     commit: int

@@ -86,19 +86,30 @@ impl Client {
         if !start.is_late && start.time.elapsed() <= LATE_ANSWER {
             return newest;
         }
-        let mut stamp = start.counted_back(newest, start.time.elapsed());
+        let counted = start.counted_back(newest, start.time.elapsed());
+        let told = self.ask_for_stamp(index, start).await;
+        // A number that was counted back into a jump is high, but may stand for an earlier commit.
+        let is_in_a_jump = told > Commit::ZERO && counted.0 >= told.0 + LEAST_JUMP;
+        told.max(if is_in_a_jump { start.known } else { counted }).min(newest)
+    }
+
+    /// A commit that had been made at `start`, or 0.
+    async fn ask_for_stamp(&self, index: Index, start: Start) -> Commit {
+        let mut stamp = Commit::ZERO;
         for _ in 0..QUESTIONS {
             let asked = Instant::now();
             let path = format!("/v1/indexes/{index}/stamp?ms_ago={}", (asked - start.time).as_millis());
             let request = Request { timeout: 2 * LATE_ANSWER, ..Request::new(Method::GET, path) };
             match self.call::<StampResponse>(&request).await {
-                Ok(told) if asked.elapsed() <= LATE_ANSWER => return stamp.max(told.stamp).min(newest),
-                Ok(told) => stamp = stamp.max(start.counted_back(told.stamp, asked.elapsed())),
+                Ok(told) if asked.elapsed() <= LATE_ANSWER => return stamp.max(told.stamp),
+                Ok(told) if told.stamp > Commit::ZERO => {
+                    stamp = stamp.max(start.counted_back(told.stamp, asked.elapsed()))
+                }
                 // The gateways of 0.6.0 have no such route.
-                Err(_) => {}
+                _ => {}
             }
         }
-        stamp.min(newest)
+        stamp
     }
 
     /// A stamp for a batch that begins now.

@@ -162,38 +162,18 @@ async fn patches_and_corrections_that_meet_lose_nothing_unreported() {
 
 #[tokio::test]
 async fn no_field_goes_back_while_nodes_fail() {
-    patch_while_nodes_fail(SETTINGS.retention_ms, true).await;
-}
-
-#[tokio::test]
-async fn no_patch_loses_while_nodes_fail_if_its_first_commit_is_known_and_kept() {
-    patch_while_nodes_fail(3 * PATIENCE.as_millis() as u64, false).await;
-}
-
-async fn patch_while_nodes_fail(retention_ms: u64, are_fresh: bool) {
-    let mut cluster =
-        Cluster::start_with(tidemark_wire::map::Settings { retention_ms, ..SETTINGS }, |_| {}).await;
+    let mut cluster = Cluster::start().await;
     cluster.load(&ranked(0..1)).await;
     let (urls, reader, is_over) = (cluster.local.urls(), Gateway::new(cluster.url.clone()), Cell::new(false));
-    let clients = [(); 3].map(|()| Client::new(&ClientOptions::new(&urls)).unwrap());
-    // A client that knows no commit would set a late stamp back to before the filing was put, and lose to that put.
-    for client in clients.iter().filter(|_| !are_fresh) {
-        client.stamp_for_patches(PATIENCE).await.unwrap();
-    }
     let count_up = async |writer: usize| {
-        let (client, field) = (&clients[writer], format!("field-{writer}"));
+        let (client, field) = (Client::new(&ClientOptions::new(&urls)).unwrap(), format!("field-{writer}"));
         let mut saved = 0;
         for value in 1.. {
             let set = Fields::from_value(&json!({&field: value})).unwrap();
             let began = std::time::Instant::now();
             let answer =
                 client.patch(vec![Op::patch(name(0), Revision(1), set, vec![])], PATIENCE).await.unwrap();
-            // Only this writer changes its field. But once its first commit has expired, a patch loses to any write.
-            let may_lose = (are_fresh && value == 1) || began.elapsed().as_millis() >= retention_ms.into();
-            assert!(answer.lost.is_empty() || may_lose, "patch {value} lost after {:?}", began.elapsed());
-            if !answer.lost.is_empty() {
-                continue;
-            }
+            assert!(answer.lost.is_empty(), "patch {value} lost after {:?}", began.elapsed());
             saved = value;
             let read = json!({"ids": [name(0)], "session": answer.session});
             if let Ok(now) = reader.post("/v1/indexes/keyword/read", read).await {
