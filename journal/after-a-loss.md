@@ -41,7 +41,7 @@ The first hedge compared a replica only with the one that would start soonest. W
 | Option | Verdict |
 | --- | --- |
 | Read each file in pieces from all peers | Not possible. Replicas checkpoint and merge at different moments, on purpose, so their files differ |
-| Take each index from another peer | Unsafe. A tombstone goes to the cold store once no index has a dead row of its document. Beside another peer's rows, the document could come back |
+| Take each index from another peer | Unsafe. A tombstone goes to the cold store once no index has a dead row of its document. Beside another peer's rows, the document could come back. [This was mended later](refill-from-all-peers.md) |
 | One source, at the pace of all | Chosen. Gateways move searches away from a busy source, so its peers pay their part. Its own link and disk are the limit |
 
 A faster copy would cost searches where the survivors only just cope, so each chunk gives way to a queue. Where they can't cope, the copy takes the same CPU whenever it is made, and

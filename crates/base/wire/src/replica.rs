@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, Index, SlotRange,
+    Commit, Index, Since, SlotRange,
     record::{Changes, Record},
 };
 
@@ -72,12 +72,14 @@ impl Call for CutLentFile {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadLentFile {
     pub loan: u128,
     pub name: String,
     pub offset: u64,
     pub length: u32,
+    /// How many other peers are sending to the caller just now. They share one pace.
+    pub other_lenders: Since<8, u8>,
 }
 
 impl Call for ReadLentFile {

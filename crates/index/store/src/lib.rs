@@ -48,7 +48,7 @@ mod write;
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
 pub use first_arrivals::FirstArrivals;
-pub use index::{Erasing, FOLDER, Replacement};
+pub use index::{Assembly, Erasing, FOLDER, Manifests, Part, Replacement};
 pub use lending::Exported;
 pub use scoped::Scoped;
 pub use shelf::{Folders, Shelf};

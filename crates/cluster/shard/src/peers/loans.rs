@@ -22,7 +22,7 @@ pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(20);
 /// The most that a source sends for each of its cores while it has searches, and for each peer that it stands in for. It
 /// takes up to a quarter of them.
 const PACED_BYTES_PER_SECOND: f64 = 32e6;
-const MOST_SHARERS: usize = 4;
+const MOST_SHARERS: f64 = 4.0;
 /// A chunk gives way to a queue of searches that is longer than this, which is well short of where they are shed...
 const SHORT_QUEUE: Duration = Duration::from_millis(15);
 /// ...but no longer than this.
@@ -105,10 +105,10 @@ impl Loans {
 
     /// Waits until so many bytes may be sent. `searches` gives the load of this node's search threads.
     ///
-    /// Replicas' files differ, so a copy has one source. But gateways move searches from a busy replica to its peers, so all
-    /// of them bear the cost, and the source sends for all: `sharers` is the ready replicas for each that needs a copy.
-    pub async fn until_turn(&self, bytes: usize, sharers: usize, searches: impl Fn() -> LaneLoad) {
-        sleep_until(self.turn(bytes / sharers.clamp(1, MOST_SHARERS), searches())).await;
+    /// Gateways move searches from a busy replica to its peers, so all of them bear the cost, and a source also sends for those
+    /// that don't: `sharers` is the ready replicas for each that is sending.
+    pub async fn until_turn(&self, bytes: usize, sharers: f64, searches: impl Fn() -> LaneLoad) {
+        sleep_until(self.turn((bytes as f64 / sharers.clamp(1.0, MOST_SHARERS)) as usize, searches())).await;
         let latest = Instant::now() + LONGEST_GIVING_WAY;
         while self.gives_way(searches()) && Instant::now() < latest {
             sleep(QUEUE_POLL).await;
@@ -205,7 +205,8 @@ mod tests {
         let segment =
             loans.lend(1, store.export_for(SlotRange::of_partition(0, 2)).unwrap()).unwrap().remove(0);
 
-        let read = ReadLentFile { loan: 1, name: segment.name.clone(), offset: 0, length: u32::MAX };
+        let read =
+            ReadLentFile { loan: 1, name: segment.name.clone(), length: u32::MAX, ..Default::default() };
         assert!(loans.read(&read).is_err());
         let bytes = loans.cut(&CutLentFile { loan: 1, name: segment.name }).unwrap();
         assert!(bytes < segment.bytes);
@@ -221,7 +222,12 @@ mod tests {
         let files = loans.lend(1, store.export_for(SlotRange::ALL).unwrap()).unwrap();
         let has = |place: usize| {
             loans
-                .read(&ReadLentFile { loan: 1, name: files[place].name.clone(), offset: 0, length: 1 })
+                .read(&ReadLentFile {
+                    loan: 1,
+                    name: files[place].name.clone(),
+                    length: 1,
+                    ..Default::default()
+                })
                 .is_ok()
         };
         assert_eq!([0, 0, 2, 1, 2].map(has), [true, true, true, false, true]);
@@ -267,9 +273,9 @@ mod tests {
             }
             (started.elapsed().as_secs_f64().round(), in_the_way)
         };
-        assert_eq!(send(1, |_| false).await, (10.0, 0));
-        assert_eq!(send(2, |_| false).await, (5.0, 0));
-        assert_eq!(send(2, |millis| millis % 400 < 200).await, (9.0, 0));
-        assert_eq!(send(2, |_| true).await, (6.0, 200));
+        assert_eq!(send(1.0, |_| false).await, (10.0, 0));
+        assert_eq!(send(2.0, |_| false).await, (5.0, 0));
+        assert_eq!(send(2.0, |millis| millis % 400 < 200).await, (9.0, 0));
+        assert_eq!(send(2.0, |_| true).await, (6.0, 200));
     }
 }

@@ -5,6 +5,7 @@
 //! shard answers nothing until it has applied what the log held when it opened. A copy of another partition is
 //! never taken for damage: see [`custody`]. Only after a loss in the log is it more than a cache: see [`handover`].
 
+mod copy;
 mod courier;
 mod custody;
 mod debts;

@@ -40,6 +40,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         let filling = map.holders(replica.partition).filter(|it| it.state == NodeState::CatchingUp).count();
         // A split's children borrow from all their parent's replicas at once.
         let sharers = if map.partitionings().filling().is_some() { 1 } else { ready / filling.max(1) };
+        let sharers = sharers as f64 / (1.0 + f64::from(request.other_lenders.0));
         replica.loans.until_turn(chunk.len(), sharers, || shard.env.load(Lane::Search)).await;
         // The copy pages the file in, away from the network's threads.
         Ok(shard.env.run(Lane::Heavy, move || chunk.to_vec().into()).await)

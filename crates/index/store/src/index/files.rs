@@ -9,17 +9,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index};
 use tidemark_env::state_file::Version;
-use tidemark_env::{
-    Disk, File,
-    disk::{ends_in_checksum, folder_of},
-};
+use tidemark_env::{Disk, File, disk::ends_in_checksum};
 use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Assignment, Generation};
 
 use super::WaiverTimes;
-use crate::{
-    Store, StoreConfig, StoreError, config::Shape, retention::Retention, timeline::Timeline, tombstones,
-};
+use crate::{Part, Store, StoreConfig, StoreError, config::Shape, retention::Retention, timeline::Timeline};
 
 pub const FOLDER: &str = "store";
 /// Of manifests and codebook files. Segments carry their own. Version 2 is laid out as 1 is, but may name files that
@@ -195,14 +190,7 @@ impl Store {
         chunk: &[u8],
         is_last: bool,
     ) -> Result<(), StoreError> {
-        if !Index::ALL
-            .map(folder)
-            .into_iter()
-            .chain([tombstones::FOLDER.into()])
-            .any(|own| own == folder_of(path))
-        {
-            return Err(StoreError::Mismatch(format!("{path:?} is not a file of a store")));
-        }
+        let folder = Part::of(path)?.folder();
         let draft = format!("{path}.draft");
         let append = || {
             let file = if offset == 0 { disk.create(&draft)? } else { disk.open(&draft)? };
@@ -215,7 +203,7 @@ impl Store {
         if is_last {
             verify(path, &*file)?;
             let named = file.sync().and_then(|()| disk.rename(&draft, path));
-            named.and_then(|()| disk.sync_dir(folder_of(path))).map_err(StoreError::io(path))?;
+            named.and_then(|()| disk.sync_dir(&folder)).map_err(StoreError::io(path))?;
         }
         Ok(())
     }

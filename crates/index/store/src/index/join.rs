@@ -280,7 +280,8 @@ impl Part<'_> {
                 && let Some(row) = share.rows.get_mut(mention.place as usize)
                 && let Ok(found) = deaths.binary_search_by_key(&row.version.born(), |&(born, _)| born)
             {
-                row.died = deaths[found].1;
+                // A tombstone from another replica's stack has forgotten its commit.
+                row.died = deaths[found].1.max(row.version.born());
             }
         }
     }

@@ -11,7 +11,7 @@ use tidemark_core::{Commits, DocKey};
 use tidemark_env::{Disk, state_file};
 use tidemark_segment::Guard;
 
-use super::{Deleted, TombstoneFile, deleted::united};
+use super::{Deleted, KeyHalves, TombstoneFile, deleted::united, file::FileWriter};
 use crate::{StoreError, index};
 
 pub const FOLDER: &str = "store/tombstones";
@@ -69,6 +69,38 @@ impl<F> Cold<F> {
             stacks: self.stacks.iter().map(map_stack).collect::<Result<_, _>>()?,
             last_number: self.last_number,
         })
+    }
+}
+
+impl Cold<u64> {
+    pub fn decode(manifest: &[u8]) -> Result<Self, StoreError> {
+        state_file::decode(MANIFEST, VERSION, manifest).map_err(StoreError::state_file(MANIFEST))
+    }
+
+    /// Saves this manifest beside its files, with a new warm file that also has what the stacks have of `keys`.
+    pub fn save_with_warm(
+        mut self,
+        disk: &dyn Disk,
+        guard: &Arc<Guard>,
+        keys: KeyHalves,
+    ) -> Result<(), StoreError> {
+        let cold = self.try_map(|&number| TombstoneFile::open(disk, guard, number))?;
+        let (number, mut is_wanted) = (self.last_number + 1, keys.into_test());
+        let write = || {
+            let stacked = cold.stacks.iter().flat_map(|it| united(it.files.iter().map(TombstoneFile::all)));
+            let wanted = Box::new(stacked.filter(move |it| is_wanted(it.key)));
+            let mut all = united(cold.warm.iter().map(TombstoneFile::all).chain([wanted as _])).peekable();
+            if all.peek().is_none() {
+                return Ok(None);
+            }
+            let mut writer = FileWriter::create(disk, number)?;
+            all.try_for_each(|it| writer.push(&it))?;
+            writer.finish(guard)?;
+            disk.sync_dir(FOLDER).map(|()| Some(number))
+        };
+        self.warm = index::checked_in_order(guard, write)?.map_err(StoreError::io(FOLDER))?;
+        self.last_number = number;
+        state_file::save(disk, MANIFEST, VERSION, &self).map_err(StoreError::io(MANIFEST))
     }
 }
 

@@ -31,9 +31,28 @@ const MOST_AT_ONCE: u64 = 16 << 20;
 /// About the most that one takes in the cold store.
 const TOMBSTONE_BYTES: u64 = 24;
 
-/// A key's first half. Two that share it only stay warm for longer.
-fn half(key: DocKey) -> u64 {
-    u64::from_be_bytes(*key.0.first_chunk().expect("a key has 16 bytes"))
+/// The first halves of some keys that must stay warm. Two that share one only stay warm for longer.
+#[derive(Default)]
+pub struct KeyHalves(Vec<u64>);
+
+impl KeyHalves {
+    fn half(key: DocKey) -> u64 {
+        u64::from_be_bytes(*key.0.first_chunk().expect("a key has 16 bytes"))
+    }
+
+    pub fn add(&mut self, key: DocKey) {
+        self.0.push(Self::half(key));
+    }
+
+    /// A test of whether a key is among them, for keys that ascend.
+    pub(super) fn into_test(mut self) -> impl FnMut(DocKey) -> bool {
+        self.0.sort_unstable();
+        let mut halves = self.0.into_iter().peekable();
+        move |key| {
+            while halves.next_if(|&half| half < Self::half(key)).is_some() {}
+            halves.peek() == Some(&Self::half(key))
+        }
+    }
 }
 
 /// What a pass takes from one index.
@@ -101,12 +120,11 @@ impl Store {
         let oldest = *self.documents.oldest_saved.lock();
 
         let _keeping_entries = self.documents.keep_entries();
-        let mut dead = Vec::new();
+        let mut dead = KeyHalves::default();
         for index in Index::ALL {
-            with_index!(self, index, |store| store.visit_dead_keys(|key| dead.push(half(key))))?;
+            with_index!(self, index, |store| store.visit_dead_keys(|key| dead.add(key)))?;
         }
-        dead.sort_unstable();
-        let mut dead = dead.into_iter().peekable();
+        let mut has_dead_row = dead.into_test();
 
         let carried = carried(&shares, &through)?.into_iter().map(|it| Deleted::one(it.key, it.tombstone));
         let fresh = shares.iter().flat_map(|(index, share)| share.sources(index));
@@ -116,9 +134,7 @@ impl Store {
             let mut stacked = None;
             let mut stack = 0;
             for mut deleted in all {
-                while dead.next_if(|&dead| dead < half(deleted.key)).is_some() {}
-                if dead.peek() == Some(&half(deleted.key)) || self.documents.table.find(deleted.key).is_some()
-                {
+                if has_dead_row(deleted.key) || self.documents.table.find(deleted.key).is_some() {
                     deleted.drop_superseded(&oldest);
                     draft.push(&mut warm, &deleted)?;
                     continue;

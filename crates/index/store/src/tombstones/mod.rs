@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 pub use cold::{Cold, FOLDER, MANIFEST};
+pub use cooling::KeyHalves;
 pub use deleted::Deleted;
 use file::TombstoneFile;
 use parking_lot::Mutex;

@@ -3,6 +3,7 @@
 //!
 //! `STORE_SEEDS=5000` runs more of them.
 
+mod assemblies;
 mod children;
 
 use std::{collections::BTreeMap, sync::Arc};

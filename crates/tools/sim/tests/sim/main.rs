@@ -36,6 +36,7 @@ mod paused_gateway;
 mod placement;
 mod readiness;
 mod recovered_voters;
+mod refills;
 mod resent_drafts;
 mod returning;
 mod seeds;
