@@ -215,6 +215,12 @@ impl Entry {
         }
     }
 
+    #[inline]
+    pub fn surely_shows(&self, index: Index, commit: Commit) -> bool {
+        let stored = self.0.lock();
+        stored.outline.is_plain() && stored.born(index).is_some_and(|born| born <= commit)
+    }
+
     pub fn lock(&self) -> Locked<'_> {
         Locked::new(self.0.lock())
     }
@@ -471,6 +477,7 @@ mod tests {
                 let at = PerIndex::from_fn(|_| Commit(commit.saturating_sub(random.random_range(0..=step))));
                 let view = View { at, seals: at };
                 assert_eq!(entry.sight(&view), Sighting::of(&plain, &view));
+                assert!(!entry.surely_shows(index, at[index]) || plain.unsealed(&view)[index].is_some());
                 assert_eq!(entry.born_at(index, at[index]), plain.held(index, at[index]).map(Version::born));
             }
         }

@@ -114,6 +114,12 @@ impl Table {
         self.entry(ordinal).born_at(index, commit)
     }
 
+    /// Whether the entry's line alone proves that the index shows a version at `commit`, under any seals.
+    #[inline]
+    pub fn surely_shows(&self, ordinal: Ordinal, index: Index, commit: Commit) -> bool {
+        self.entry(ordinal).surely_shows(index, commit)
+    }
+
     pub fn key(&self, ordinal: Ordinal) -> DocKey {
         self.entry(ordinal).key()
     }

@@ -100,7 +100,12 @@ impl Reader<'_> {
         let mut oldest = BTreeSet::new();
         // A document counts by its own time, whichever of its leads comes first.
         let mut check = |_, ordinal| {
-            let document = self.documents.table.lock(ordinal);
+            // A view in which one index trails gets a lead to each new document that came to that index first.
+            let &Wanted { table, lacking, lack, view, .. } = wanted;
+            if lack == Lack::AnyRevision && table.surely_shows(ordinal, lacking, view.at[lacking]) {
+                return None;
+            }
+            let document = table.lock(ordinal);
             if let Some(since) = document.missing_since(wanted.lacking, wanted.lack, &self.view)
                 && !self.is_waived(&document, wanted, waiver)
             {
