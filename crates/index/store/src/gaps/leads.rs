@@ -283,9 +283,10 @@ impl<F: FnMut(&Lead, Event)> ClosedGaps<'_, F> {
         });
     }
 
-    /// For every revision that an index may show.
-    pub fn of_edits(&mut self, lacking: Index) {
-        let own = self.document.versions_above(lacking, Revision(0));
+    /// For every revision that an index may show at its commits from one on.
+    pub fn of_edits(&mut self, lacking: Index, from: Commit) {
+        let replaced = self.document.held(lacking, from).map_or(0, |held| held.revision().0 - 1);
+        let own = self.document.versions_above(lacking, Revision(replaced));
         own.for_each(|version| self.of_cut(lacking, Cut::of_own(version)));
     }
 
@@ -295,7 +296,7 @@ impl<F: FnMut(&Lead, Event)> ClosedGaps<'_, F> {
         for lacking in Index::ALL {
             Cut::of_absence(document, lacking).for_each(|cut| self.of_cut(lacking, cut));
             if self.with_edits[lacking] {
-                self.of_edits(lacking);
+                self.of_edits(lacking, Commit::ZERO);
             }
         }
     }

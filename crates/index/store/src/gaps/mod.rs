@@ -164,13 +164,13 @@ impl Gaps {
         ClosedGaps { document, with_edits: open.with_edits, add }.of_all();
     }
 
-    /// Adds the gaps of the [`edits`] that one index lacks or has lacked.
-    fn restore_edits(&self, ordinal: Ordinal, document: &Document, lacking: Index) {
+    /// Adds the gaps of the [`edits`] that one index lacks at its commits from one on.
+    fn restore_edits(&self, ordinal: Ordinal, document: &Document, lacking: Index, from: Commit) {
         let open = OpenGaps::of(document, PerIndex::from_fn(|index| index == lacking));
         for (lead, _) in open.leads.iter().filter(|(lead, _)| lead.lack() == Lack::NewestRevision) {
             self.log_of(lead).open(lead.since, ordinal);
         }
-        self.closed(ordinal, document, &open).of_edits(lacking);
+        self.closed(ordinal, document, &open).of_edits(lacking, from);
     }
 
     fn log_of(&self, lead: &Lead) -> &GapLog {
@@ -263,8 +263,9 @@ impl Gaps {
     ) -> Result<(), Stopped> {
         let &Wanted { table, view, times, lacking, lack, stop } = wanted;
         let mut visit = Visit { stop, visit, until: Timestamp(i64::MAX), steps: 0, is_stopped: false };
-        let restore = |ordinal| self.restore_edits(ordinal, &table.lock(ordinal), lacking);
-        let edits = (lack == Lack::NewestRevision).then(|| self.edits[lacking].find(table, stop, restore));
+        let restore = |ordinal, from| self.restore_edits(ordinal, &table.lock(ordinal), lacking, from);
+        let edits = (lack == Lack::NewestRevision)
+            .then(|| self.edits[lacking].find(table, view.at[lacking], stop, restore));
         let edits = edits.transpose()?;
         let behind = edits.as_ref().map(|_| &self.behind);
         for logs in std::iter::once(&self.absent).chain(behind) {

@@ -71,9 +71,14 @@ fn drop_edits(gaps: &Gaps, index: Index) {
     assert!(!gaps.edits[index].are_kept());
 }
 
-/// Returns how many leads the newest view gets.
-fn ask_for_edits(documents: &Documents, lacking: Index, stop: &dyn Fn() -> bool) -> Result<usize, Stopped> {
-    let (all, times) = (Commits::from_fn(|_| Commit::NEVER), PerIndex::from_fn(|_| Timestamp(i64::MAX)));
+/// Returns how many leads a view of that commit gets.
+fn ask_for_edits(
+    documents: &Documents,
+    lacking: Index,
+    at: u64,
+    stop: &dyn Fn() -> bool,
+) -> Result<usize, Stopped> {
+    let (all, times) = (Commits::from_fn(|_| Commit(at)), PerIndex::from_fn(|_| Timestamp(i64::MAX)));
     let (table, view, mut leads) = (&documents.table, View { at: all, seals: all }, 0);
     let wanted = Wanted { table, view, times, lacking, lack: Lack::NewestRevision, stop };
     let count = |_, _| {
@@ -103,7 +108,7 @@ fn edits_leave_no_gaps_under_a_watermark_until_reads_ask_and_each_goes_on_where_
     let view = View { at: Commits::default(), seals: Commits::default() };
     log.visit(&view, Timestamp(0), end, |_, _| panic!("a gap was kept"));
 
-    let hurried = || ask_for_edits(&documents, Index::Keyword, &|| true);
+    let hurried = || ask_for_edits(&documents, Index::Keyword, 2, &|| true);
     assert_eq!([(); 4].map(|()| hurried().ok()), [None, None, None, Some(2000)]);
     let marked = CommitStamp { time: Timestamp(1 << 41), source_time: Some(end), ..CommitStamp::default() };
     documents.gaps.follow_watermark(Index::Keyword, &marked);
@@ -163,11 +168,14 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
             let index = Index::ALL[switches.random_range(0..3)];
             match switches.random_range(0..6) {
                 0 if seed % 2 == 1 => drop_edits(&documents.gaps, index),
-                1 if seed % 2 == 1 => _ = ask_for_edits(documents, index, &|| false),
+                1 if seed % 2 == 1 => {
+                    _ = ask_for_edits(documents, index, switches.random_range(0..=COMMITS), &|| false)
+                }
                 _ => {}
             }
         });
-        Index::ALL.into_iter().for_each(|index| _ = ask_for_edits(&documents, index, &|| false));
+        let from = if seed % 4 == 3 { switches.random_range(0..=COMMITS) } else { 0 };
+        Index::ALL.into_iter().for_each(|index| _ = ask_for_edits(&documents, index, from, &|| false));
         let (table, restored, stop) = (&documents.table, Gaps::default(), &|| false);
         restored.restore(ordinal, &table.lock(ordinal), &Default::default());
         let (mut document, all_gaps) = (table.lock(ordinal), [&documents.gaps, &restored]);
@@ -175,6 +183,9 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
             let Some(since) = document.missing_since(lacking, Lack::NewestRevision, &view) else { continue };
             let is_absent = document.unsealed(&view)[lacking].is_none();
             let lack = if is_absent { Lack::AnyRevision } else { Lack::NewestRevision };
+            if !is_absent && view.at[lacking].0 < from {
+                continue;
+            }
             let wanted = Wanted { table, view, times: PerIndex::from_fn(|_| since), lacking, lack, stop };
             let granted_at = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
             let granted = View { at: granted_at, seals: granted_at };
