@@ -35,3 +35,4 @@ A lagging vector index did the same, since the test that searches show the cited
 
 After a restore or a forced recovery, a receipt can still withhold a released hit whose text was sent again. A digest in the receipt would mend that, but each search with a receipt would then
 unpack and hash every hit's whole text, a hit would grow by 16 bytes that don't compress, and the receipts that exist would gain nothing.
+It was [mended later](bugs/receipt-withholds-a-resent-text.md) with no digest.

@@ -17,4 +17,4 @@ A delete's commit would have covered more cases, but the store lowers those once
 `a_source_of_unknown_revision_is_sealed_with_any_unless_its_rows_are_as_old_as_the_search`, in the gateway. The whole case was run by hand, from 0.6.0's program.
 
 ## Cost
-Two more numbers in a filing's standing. The hits are still withheld at level 7, after a restore or a loss of commits, and once a patch, an edit or a new codebook has given the source a new row.
+Two more numbers in a filing's standing. The hits are still withheld at level 7, after a restore or a loss of commits, and once a writer has given the source a new row. [No fix is possible](../limits-of-walls-and-seals.md#old-receipts-of-like-and-cites) for most of that.

@@ -65,8 +65,10 @@ impl Cited {
     /// For the filing that a search of 0.6.0 or earlier began from. Rows that are no newer than the search's commits have
     /// the revisions that it read, so the seal of an earlier one hides nothing.
     fn recall_revisions(&mut self, standing: &Standing, searched_at: Commits) {
+        // A new codebook gives a vector a new row, but no new revision.
+        let written = Commits { dense: standing.dense_written.0, ..standing.born.0 };
         let read = |index| {
-            let is_as_old = (Commit(1)..=searched_at[index]).contains(&standing.born.0[index]);
+            let is_as_old = (Commit(1)..=searched_at[index]).contains(&written[index]);
             standing.held[index].filter(|_| is_as_old).ok_or(())
         };
         self.revisions = PerIndex::try_from_fn(read).unwrap_or(self.revisions);
@@ -336,9 +338,21 @@ mod tests {
     fn a_source_of_unknown_revision_is_sealed_with_any_unless_its_rows_are_as_old_as_the_search() {
         let all = |revision| PerIndex::from_fn(|_| Revision(revision));
         // Level 7 tells no births.
-        for (born, revision) in [("4.5.6", 2), ("6.5.6", 1), ("4.5.7", 1), ("0.0.0", 1)] {
+        for (born, written, revision) in [
+            ("4.5.6", 5, 2),
+            ("4.9.6", 5, 2),
+            ("4.9.6", 9, 1),
+            ("6.5.6", 5, 1),
+            ("4.5.7", 5, 1),
+            ("0.0.0", 0, 1),
+        ] {
             let held = all(2).map(|&it| Some(it));
-            let standing = Standing { held, born: Since(born.parse().unwrap()), ..Standing::default() };
+            let standing = Standing {
+                held,
+                born: Since(born.parse().unwrap()),
+                dense_written: Since(Commit(written)),
+                ..Standing::default()
+            };
             let mut source = Cited { key: DocKey::of("doe"), revisions: all(1), fields: None, stamp: None };
             source.recall_revisions(&standing, "5.5.6".parse().unwrap());
             assert_eq!(source.revisions, all(revision), "{born}");
