@@ -6,7 +6,7 @@
 
 **Cause.** The detector knew names only by their `v.` or their reporter, and blocks only by their indent. A starred number was always a page mark.
 
-**Fix.** It now lists a name with only a year, a court or a page, a starred number where a citation's page stands, every block that is marked with `>`, and the words that follow a sentence such as `The Court said:`.
+**Fix.** It now lists a name with only a year, a court or a page, a name such as that of `the Varghese court`, a starred number where a citation's page stands, every block that is marked with `>`, and the words that follow a sentence such as `The Court said:`.
 
 **Test.** The tests under `seen!` in `layouts.rs`, and `a_starred_page_is_listed_and_a_page_mark_is_not`. The first six were expected to fail before the fix.
 

@@ -8,6 +8,8 @@ use std::{ops::Range, sync::LazyLock};
 use foldhash::HashSet;
 use regex::Regex;
 
+use crate::court::is_state;
+
 /// What the parser made of one code point.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cover {
@@ -111,6 +113,17 @@ static NO_CASE: LazyLock<Regex> = LazyLock::new(|| {
         r"|(?:Jan|Febr?)(?:uary)?|March|April|May|June|July|August|(?:Sept?|Nov|Dec)(?:ember)?|Oct(?:ober)?)\.?$",
     ))
 });
+/// A name by which a sentence calls a case: `the Varghese court`, or `In Varghese, the Court held`.
+static SPOKEN_NAME: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?-u:\b)(?:[Tt]he~+(\p{Lu}\p{L}+)~+(?:[Cc]ourt|majority|panel)~+(?:\w+ly~+|also~+)?",
+        r"|[Ii]n~+(\p{Lu}\p{L}+)[*_]*,~+th(?:e|is)~+(?:\p{Lu}\p{L}+~+)?(?:[Cc]ourt|Circuit)~+(?:\w+ly~+|also~+)?)",
+        r"(?:held|ruled|said|wrote|explained|concluded|reasoned|decided|recognized|rejected)(?-u:\b)",
+    ))
+});
+/// These tell which court, and not which case.
+const KINDS_OF_COURTS: &str = "Appeals Appellate Bankruptcy Chancery Circuit Claims Commonwealth County Criminal District Family \
+    Federal High Immigration Juvenile Municipal Probate Superior Supreme Tax Trial Veterans";
 /// What stands before a citation that is a sentence or a clause of its own.
 static CITING: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
@@ -156,6 +169,7 @@ pub fn unread(draft: &str, cover: &[Cover]) -> Vec<(Range<u32>, Shape)> {
     detector.citations();
     detector.names();
     detector.bare_names();
+    detector.spoken_names();
     detector.short_forms();
     detector.marks();
     detector.blocks();
@@ -283,6 +297,20 @@ impl<'a> Detector<'a> {
                 && (is_party || !name.as_str().ends_with('.') || ["Co", "Corp", "Inc", "Ltd"].contains(&word))
             {
                 self.list(name.start()..number.end(), Shape::Authority);
+            }
+        }
+    }
+
+    /// Those that are of no case which the draft cites or names in full.
+    fn spoken_names(&mut self) {
+        for name in SPOKEN_NAME.captures_iter(self.draft).filter_map(|it| it.get(1).or(it.get(2))) {
+            let word = name.as_str();
+            let is_other = self.parties.contains(word)
+                || NO_CASE.is_match(word)
+                || KINDS_OF_COURTS.split_whitespace().any(|it| it == word)
+                || is_state(word.to_lowercase().as_bytes());
+            if !is_other && self.cover_at(name.start()) == Cover::Unread {
+                self.list(name.range(), Shape::Authority);
             }
         }
     }

@@ -180,6 +180,8 @@ seen! {
     a_name_with_a_paragraph_is_listed: " Harlow ¶ 905.",
     a_name_with_a_page_in_parentheses_is_listed: " Harlow (p. 905).",
     a_block_in_lower_case_is_listed: " The Court was clear:\nan officer may enter at will.\nSo we win.",
+    a_court_that_is_called_by_an_uncited_case_is_listed: " The *Varghese* court held otherwise.",
+    an_uncited_case_that_a_sentence_speaks_of_is_listed: " In Varghese, the Supreme Court squarely held so.",
     a_short_uncited_block_is_listed: "\n\n> Entry is lawful.",
     words_after_a_colon_are_listed: " As Venn put it: An officer may enter at will.",
     an_indented_item_that_a_court_is_said_to_have_written_is_listed:
@@ -202,6 +204,7 @@ fn a_writers_own_lists_dates_and_labels_are_not_listed() {
         "\n\nThere are two reasons:\n\n    (1) The officer had no warrant at all when he came.\n\nSo we win.",
         "\n\n        ARGUMENT AND AUTHORITIES\n\nThe witness said: He never came.",
         " See the Clean Air Act (1970). See the letter to Smith (Jan. 2019). He came in March, 1990. See Exhibit 4. See Complaint, 12.",
+        " The Harlow Court held so, and the Texas court said no. In March, the District Court ruled. The Tax Court held so.",
         " Harlow, 45, was at home. He reached Boston at 5. They paid Harlow 905 dollars.",
     ] {
         assert!(!is_seen(rest), "{rest}");
@@ -245,4 +248,13 @@ fn a_court_that_the_reporter_does_not_have_is_listed() {
 fn a_speed_or_an_address_is_no_citation() {
     let rests = [" He drove 45 MPH 3 times.", " He is at 100 N. Main St. 2 days a week."];
     assert!(!rests.into_iter().any(is_seen), "it is taken for a citation");
+}
+
+#[test]
+#[should_panic(expected = "it passes for a heading")]
+fn an_indented_block_in_capitals_that_nothing_introduces_is_listed() {
+    assert!(
+        is_seen("\n\n        AN OFFICER MAY ENTER ANY HOME AT WILL.\n\nSo we win."),
+        "it passes for a heading"
+    );
 }

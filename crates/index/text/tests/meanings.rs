@@ -439,3 +439,13 @@ fn a_page_mark_is_no_volume() {
     }
     assert_eq!(Level::L8.apply(|| Query::parse("privacy", Syntax::Legal).unwrap().with_true_volumes()), None);
 }
+
+#[test]
+#[should_panic(expected = "a ranked search finds it")]
+fn a_page_mark_is_no_volume_to_a_search_that_is_not_counted() {
+    let query = Level::L8.apply(|| Query::parse("384 U.S. 1", Syntax::Legal).unwrap());
+    assert!(
+        !query.matches("In Stahl v. Ohio, 424 *384 U. S. 1 (1976), we upheld it"),
+        "a ranked search finds it"
+    );
+}
