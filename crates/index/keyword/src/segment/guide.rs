@@ -43,7 +43,12 @@ impl<'a, 'r> RootSearch<'a, 'r> {
         let starts = dictionary.guide.0.get_or_init(|| {
             checked_apart(|| {
                 let order: &[U40] = array(dictionary.order.read_all());
-                order.iter().step_by(SPACING).map(|&at| dictionary.entry(at).start()).collect()
+                let start = |place: usize| {
+                    let ahead = order.get(place + AHEAD * SPACING);
+                    ahead.inspect(|at| prefetch(dictionary.section().unnoted(), at.get()));
+                    dictionary.entry(order[place]).start()
+                };
+                (0..order.len()).step_by(SPACING).map(start).collect()
             })
         });
         Self { dictionary, root, starts, least: padded(root, 0), left: 0..starts.len(), order: None }
