@@ -70,3 +70,20 @@ A limit that fell only under searches was built (`5a73e44`) and removed, since t
 | The first filter on a new file sorted its column, while others waited | The merge does that for the columns in use |
 
 Replicas still meet by chance. The effect of these on a cluster's p99 was not measured apart.
+
+## A dearer segment
+
+A later profile put a keyword segment at 14 µs a search, not 7. Stores of 1.5 million real texts then ran side by side for 150 s on a busy Zen 5, with 2,250 writes and 280 searches a second, which is a shard's ratio on 64 cores.
+
+| A segment counts as | Segments at the end | Keyword stage, µs | A keyword write with its merges, µs |
+| --- | --- | --- | --- |
+| 2,000 bytes | 13 | 567, 589, 645 | 40.5, 41.2, 41.9 |
+| 4,000 | 11 | 560, in the first run | 40.5 |
+| **8,000** | 9 | 537, 559, 581 | 42.2, 43.8, 43.5 |
+| 16,000 | 10 | 546, 577, in the last two | 46.1, 45.6 |
+
+So a search saves 30 µs or more, and eight writes pay 13-21 for it. Those microseconds should not grow with the partition, so at 10 million the net gain would be under 1% of a shard.
+Files twice as large were left out. They need a larger reserve, and change nothing on disks of under 48 GB.
+
+Making a small segment cheaper failed. Among seven of 500 to 45,000 rows, looking words up took 8 µs of 111, and finalists about 30. Scoring every row of a segment under 1,500, 4,096, 8,192 or 25,000 rows
+([patch](keyword-whole-segments.patch)) left a search of words in 5 million texts at 0.985, 0.983, 0.99 and 1.04 of its time, which is within that trial's bias.
