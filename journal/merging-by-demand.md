@@ -83,7 +83,7 @@ A later profile put a keyword segment at 14 µs a search, not 7. Stores of 1.5 m
 | 16,000 | 10 | 546, 577, in the last two | 46.1, 45.6 |
 
 So a search saves 30 µs or more, and eight writes pay 13-21 for it. Those microseconds should not grow with the partition, so at 10 million the net gain would be under 1% of a shard.
-Files twice as large were left out. They need a larger reserve, and change nothing on disks of under 48 GB.
+Files twice as large were left out. They need a larger reserve, and change nothing on the 24 GB disks of those cores.
 
 Making a small segment cheaper failed. Among seven of 500 to 45,000 rows, looking words up took 8 µs of 111, and finalists about 30. Scoring every row of a segment under 1,500, 4,096, 8,192 or 25,000 rows
 ([patch](keyword-whole-segments.patch)) left a search of words in 5 million texts at 0.985, 0.983, 0.99 and 1.04 of its time, which is within that trial's bias.
