@@ -157,6 +157,17 @@ fn what_searches_have_learnt_to_skip_changes_no_list_at_any_view() {
     assert!(store.searches_by_table() > 300, "{}", store.searches_by_table());
 }
 
+fn install_codebook(store: &Store, history: &mut History) {
+    history.feed(store);
+    let (mut sample, generation) = (Sample::new(DENSE_DIMS), Generation(1));
+    store.sample(3000, &mut sample);
+    let install = tidemark_vector::train(generation, &sample, 64, 1, &|| false).unwrap();
+    let tolerate = Directive::Tolerate { generation, tolerance: 0.3 };
+    history.directives =
+        [install, tolerate, Directive::Move { generation, below: 256 }].map(|it| it.encode()).into();
+    history.commit_to_all([]);
+}
+
 /// Searches among 20,000 near-duplicates that lie so far apart, while they are missing, whole and then sealed.
 /// It returns a digest of the lists, and the most rows that a search of plain words handled one by one once others had met the crowd.
 fn search_near_duplicates(spread: f32) -> (String, u64) {
@@ -175,14 +186,7 @@ fn search_near_duplicates(spread: f32) -> (String, u64) {
     let (ordinary, crowd) = puts.split_at(ORDINARY as usize);
     let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
     history.commit_to_all(ordinary.to_vec());
-    history.feed(&store);
-    let (mut sample, generation) = (Sample::new(DENSE_DIMS), Generation(1));
-    store.sample(3000, &mut sample);
-    let install = tidemark_vector::train(generation, &sample, 64, 1, &|| false).unwrap();
-    let tolerate = Directive::Tolerate { generation, tolerance: 0.3 };
-    history.directives =
-        [install, tolerate, Directive::Move { generation, below: 256 }].map(|it| it.encode()).into();
-    history.commit_to_all([]);
+    install_codebook(&store, &mut history);
 
     let searches = Vec::from_iter((0..12).map(|number| Search {
         // The crowd has every match of the phrase, however far the vector is from it.
@@ -248,4 +252,29 @@ fn near_duplicates_are_sifted_in_bulk_and_give_the_same_lists() {
         assert_eq!(digest, expected, "{spread}");
         assert!(most_lone_rows < 10_000, "{most_lone_rows} at {spread}");
     }
+}
+
+/// Its matches seem common enough for a scan to meet soon, but the rows near the query have none.
+#[test]
+fn a_phrase_that_only_a_far_crowd_has_does_not_have_every_row_tested() {
+    const DOCUMENTS: u32 = 50_000;
+    let random = &mut StdRng::seed_from_u64(3);
+    let puts = Vec::from_iter((0..DOCUMENTS).map(|document| {
+        let (text, centre, spread) =
+            if document % 5 == 1 { ("lien waiver", 1.0, 0.1) } else { ("court appeal", 0.0, 1.0) };
+        let vector = (0..DENSE_DIMS).map(|_| centre + spread * random.random_range(-1.0..1.0)).collect();
+        Op::Put(document, 1, Filing { text: text.into(), vector, ..Filing::from_seed(document.into()) })
+    }));
+    let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+    history.commit_to_all(puts[..2000].to_vec());
+    install_codebook(&store, &mut history);
+    history.commit_to_all(puts[2000..].to_vec());
+    history.feed(&store);
+
+    let (text, vector) = ("\"lien waiver\"".into(), vec![-1.0; DENSE_DIMS]);
+    let search = Search { text, vector, candidates: 50, depth: 50, ..Search::default() };
+    let found = keys(&search.run(&store, history.view()).dense);
+    assert!(store.lone_dense_rows() < u64::from(DOCUMENTS / 4), "{}", store.lone_dense_rows());
+    let best = keys(&Search { exact: true, ..search }.run(&store, history.view()).dense);
+    assert!(found.iter().filter(|key| best.contains(key)).count() >= 45);
 }

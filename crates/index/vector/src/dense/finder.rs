@@ -15,8 +15,10 @@ use crate::{Generation, cells::LEVELS, kernel::Blocks};
 
 /// Testing a row against a filter takes about as long as scanning this many.
 const TEST_COST: usize = 150;
-/// A search that has no gate yet is taken to need this many times as many tests again.
-const TIMES_MORE_TESTS: usize = 4;
+/// A search mostly finds this many eligible rows before it ends.
+const USUAL_FINDS: usize = 150;
+/// The first few tests may find nothing by chance, so it is taken to have found so many more.
+const FINDS_BY_CHANCE: usize = 8;
 
 /// Some levels whose entries share a bar.
 pub(super) type Tier = (Range<u16>, f32);
@@ -29,6 +31,9 @@ pub(super) trait Sink<'a> {
 
     /// Whether it will test every row that it takes, for want of a bar.
     fn lacks_rows(&self) -> bool;
+
+    /// How many eligible rows its tests have found.
+    fn finds(&self) -> usize;
 
     /// How many rows the collector has been given to test since the last call.
     fn count_tests(&mut self) -> usize;
@@ -192,7 +197,7 @@ impl<'a> Finder<'a> {
             (rows, if sink.lacks_rows() { rows } else { 0 })
         } else {
             self.tests += tests;
-            (0, if sink.lacks_rows() { self.tests * TIMES_MORE_TESTS } else { 0 })
+            (0, self.tests * USUAL_FINDS.saturating_sub(sink.finds()) / (sink.finds() + FINDS_BY_CHANCE))
         };
         let rows = rows + tests * TEST_COST;
         self.rows_before_listing = Some(left.saturating_sub(rows));

@@ -274,6 +274,10 @@ impl<'a, C: DenseCollector> Sink<'a> for Scan<'a, C> {
         false
     }
 
+    fn finds(&self) -> usize {
+        self.outcomes.0
+    }
+
     fn count_tests(&mut self) -> usize {
         std::mem::take(&mut self.tested)
     }

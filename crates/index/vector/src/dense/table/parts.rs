@@ -46,7 +46,7 @@ pub(super) struct Part<'a> {
     pub records: Records<'a>,
     pub bar: f32,
     pub round: u8,
-    /// The place of its cell in their batch.
+    /// The number of its cell among those that are being read.
     pub cell: u16,
 }
 

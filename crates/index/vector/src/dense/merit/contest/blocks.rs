@@ -11,7 +11,7 @@ use crate::{
     dense::{
         DenseCollector,
         finder::Sink,
-        scan::{MANY_INELIGIBLE, Sketches},
+        scan::Sketches,
         sieve::{Limits, Sieve},
     },
     kernel::{BLOCK_ROWS, Block, Blocks, Passed, rows_ahead},
@@ -69,6 +69,10 @@ impl<'a, C: DenseCollector> Sink<'a> for Contest<'a, C> {
         self.boards.lacking() > 0
     }
 
+    fn finds(&self) -> usize {
+        self.outcomes.0
+    }
+
     fn count_tests(&mut self) -> usize {
         std::mem::take(&mut self.uncounted_tests)
     }
@@ -91,7 +95,7 @@ impl<C: DenseCollector> Contest<'_, C> {
             }
         }
         self.screen(blocks);
-        let is_opening = self.lacking() > 0 && self.outcomes.1 <= MANY_INELIGIBLE;
+        let is_opening = self.lacking() > 0 && !self.meets_ineligible();
         let least = if is_opening { LEAST_UNGATED_CROWD } else { MOST_PASSED };
         let is_crowd = self.passed.len() - before > least.max(blocks.size() / CROWD_ONE_IN);
         if is_crowd {

@@ -217,6 +217,11 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         self.boards.lacking()
     }
 
+    /// Whether most of the rows that it has tested, and many, were not eligible.
+    pub fn meets_ineligible(&self) -> bool {
+        self.outcomes.1 > MANY_INELIGIBLE.max(self.outcomes.0)
+    }
+
     /// Nor does an entry with less of a lead.
     pub fn least_lead(&self) -> f32 {
         self.promises.least_lead(self.gate())
@@ -328,8 +333,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let mut batch_rows = SETTLE_ROWS;
         let mut is_weeded = false;
         while !hopeful.is_empty() {
-            let (eligible, ineligible) = self.outcomes;
-            if !is_weeded && ineligible > MANY_INELIGIBLE.max(eligible) {
+            if !is_weeded && self.meets_ineligible() {
                 is_weeded = true;
                 self.collector.weed(&mut hopeful);
                 continue;

@@ -75,7 +75,8 @@ impl<'a> TableReader<'a> {
                 return self.enter(contest);
             }
             let mut passed = std::mem::take(&mut self.passed);
-            let may_pay = may_read_again && {
+            // Rows that are not eligible raise no gate.
+            let may_pay = may_read_again && !contest.meets_ineligible() && {
                 self.enter_leading(&mut passed, contest)?;
                 passed.len() < count / 2
             };
@@ -100,7 +101,7 @@ impl<'a> TableReader<'a> {
     }
 
     /// Takes the batch's entries, which are in `passed` from `first` on. It leaves there those of the cells that it keeps.
-    fn enter_crowd(
+    pub(super) fn enter_crowd(
         &mut self,
         batch: &[Probed<'a>],
         first: usize,
@@ -108,7 +109,7 @@ impl<'a> TableReader<'a> {
     ) -> Result<(), Stopped> {
         let mut passed = self.passed.split_off(first);
         // A crowd that fills many cells has shown by now what it costs.
-        if self.entry_cost.is_none() || batch.len() == 1 {
+        if self.entry_cost.is_none() || batch.len() == 1 && !contest.meets_ineligible() {
             self.enter_leading(&mut passed, contest)?;
             let mut tried = Vec::from_iter(passed.iter().copied().step_by(passed.len() / TRIED_ENTRIES + 1));
             let (count, found) = (tried.len().max(1), self.parts.found_rows);
@@ -116,7 +117,7 @@ impl<'a> TableReader<'a> {
             self.entry_cost = Some(PASSED_COST + FINDING_COST * (self.parts.found_rows - found) / count);
         }
         let entry_cost = self.entry_cost.unwrap_or(PASSED_COST);
-        let cell_of = |own: &Passed| usize::from(self.parts.all[own.segment as usize].cell);
+        let cell_of = |own: &Passed| usize::from(self.parts.all[own.segment as usize].cell - batch[0].number);
         let mut costs = vec![0; batch.len()];
         for own in passed.chunk_by(|a, b| a.segment == b.segment) {
             costs[cell_of(&own[0])] += own.len() * entry_cost;

@@ -34,8 +34,8 @@ const BATCH_CELLS: usize = 96;
 const MOST_PASSED: usize = 512;
 /// A cell of more entries is likely to have a [crowd](crowds), and is read by itself once the others have made a gate.
 const LARGE_CELL: usize = 8192;
-/// The same as [`MOST_PASSED`], while there is no gate.
-const MOST_GUESSED: usize = 8192;
+/// More entries than this pass guessed bars only in a crowd.
+const MOST_GUESSED: usize = 6144;
 /// The entries that reach a gate are seldom more than this many times the rows that make it.
 const PASSED_A_LEADER: f32 = 24.0;
 /// The processor follows a longer range of tags by itself.
@@ -95,6 +95,8 @@ pub struct GroupedCell {
 struct Probed<'a> {
     cell: &'a Cell,
     place: GroupedCell,
+    /// Its place in the list of cells to read.
+    number: u16,
     tail_length: u32,
     /// With the retired ones that the search reads.
     entries: u32,
@@ -118,8 +120,6 @@ pub struct TableReader<'a> {
     factors: Vec<(&'a Factors, u32)>,
     weighed: Vec<Weighed>,
     passed: Vec<Passed>,
-    /// The place in its batch of the cell that is being listed.
-    listed_cell: u16,
     /// The cells that are left to the segments.
     crowded: Vec<GroupedCell>,
     /// What an entry that passes has cost in the last crowd.
@@ -145,8 +145,7 @@ impl<'a> TableReader<'a> {
             columns: Vec::new(),
             factors: Vec::new(),
             weighed: Vec::new(),
-            passed: Vec::with_capacity(MOST_GUESSED / 2),
-            listed_cell: 0,
+            passed: Vec::with_capacity(MOST_GUESSED),
             crowded: Vec::new(),
             entry_cost: None,
             is_amid_crowd: false,
@@ -186,7 +185,15 @@ impl<'a> TableReader<'a> {
                 let tail_length = shelf.tail_lengths[usize::from(number)];
                 let (place, entries) = (GroupedCell { group, cell: number }, self.entries(cell, tail_length));
                 let own = if entries > LARGE_CELL { &mut large } else { &mut usual };
-                own.push(Probed { cell, place, tail_length, entries: entries as u32, bar, round });
+                own.push(Probed {
+                    cell,
+                    place,
+                    number: own.len() as u16,
+                    tail_length,
+                    entries: entries as u32,
+                    bar,
+                    round,
+                });
             }
         }
         if contest.lacking() > 0 {
@@ -199,6 +206,7 @@ impl<'a> TableReader<'a> {
         self.enter(contest)?;
         large.into_iter().try_for_each(|probed| self.read_large(probed, contest))?;
         self.crowded.sort_unstable();
+        self.crowded.dedup();
         Ok(std::mem::take(&mut self.crowded))
     }
 
@@ -218,9 +226,13 @@ impl<'a> TableReader<'a> {
             let rank = wanted * (start as f32 / cells.len() as f32).sqrt();
             let guess = near_rank(&self.passed, rank as usize, |own| own.lead).max(contest.least_lead());
             self.read(batch, guess, &contest.promises, usize::MAX);
-            self.enter_if_over(MOST_GUESSED, contest)?;
             guesses.push((batch, guess));
             start += batch.len();
+            if self.passed.len() > MOST_GUESSED.max(2 * wanted as usize) {
+                self.enter_crowd(&cells[..start], 0, contest)?;
+                self.enter(contest)?;
+            }
+            contest.collector.check()?;
         }
         self.enter(contest)?;
         for (batch, guess) in guesses {
@@ -303,8 +315,7 @@ impl<'a> TableReader<'a> {
         self.kernel.run(
             #[inline(always)]
             || {
-                for (place, probed @ &Probed { cell, tail_length, .. }) in (0..).zip(batch) {
-                    self.listed_cell = place;
+                for probed @ &Probed { cell, tail_length, .. } in batch {
                     self.list_sorted(probed, promises, least);
                     self.list_tail(&cell.tail, tail_length as usize, probed);
                     if cell.retired_at > self.step {
@@ -323,7 +334,7 @@ impl<'a> TableReader<'a> {
 
     #[inline(always)]
     fn add_part(&mut self, sketches: &'a [u8], records: Records<'a>, probed: &Probed<'_>) -> u32 {
-        self.parts.all.push(Part { records, bar: probed.bar, round: probed.round, cell: self.listed_cell });
+        self.parts.all.push(Part { records, bar: probed.bar, round: probed.round, cell: probed.number });
         self.sketches.push(sketches);
         self.sketches.len() as u32 - 1
     }
