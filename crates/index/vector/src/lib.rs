@@ -6,6 +6,7 @@
 // Bitmaps are read as 64-bit blocks.
 const _: () = assert!(usize::BITS == 64);
 
+mod buffer;
 mod cells;
 mod closeness;
 mod crew;

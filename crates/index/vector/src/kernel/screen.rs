@@ -3,6 +3,7 @@
 //! This waits on memory, so one call takes rows of all segments, and asks for each block long before it is needed.
 
 use super::SKETCH_DIMS;
+use crate::buffer::Buffer;
 
 pub(crate) const BLOCK_ROWS: usize = 16;
 
@@ -52,25 +53,22 @@ impl Passed {
 pub(crate) struct Blocks {
     /// Each is of consecutive rows. A short one is the end of a longer run, so a kernel may always read the [`BLOCK_ROWS`]
     /// rows that end with it.
-    pub runs: Vec<Block>,
+    pub runs: Buffer<Block>,
     /// Each is of consecutive entries of `rows`.
     pub lists: Vec<Block>,
     pub rows: Vec<u32>,
     /// The bar of each of `rows`.
     pub bars: Vec<f32>,
     /// Each is of one row.
-    pub singles: Vec<Block>,
+    pub singles: Buffer<Block>,
     /// How many of `rows` are in `lists`.
     ended: usize,
 }
 
 impl Blocks {
     pub fn with_room_for(rows: usize) -> Self {
-        let blocks = || Vec::with_capacity(2 * rows / BLOCK_ROWS);
-        let (runs, lists) = (blocks(), blocks());
         Self {
-            runs,
-            lists,
+            lists: Vec::with_capacity(2 * rows / BLOCK_ROWS),
             rows: Vec::with_capacity(rows),
             bars: Vec::with_capacity(rows),
             ..Self::default()

@@ -8,6 +8,7 @@ use tidemark_segment::prefetch_all;
 use super::{Records, RowId, factor};
 use crate::{
     Shortcuts,
+    buffer::Buffer,
     dense::merit::{Entrant, Promises, Source},
     kernel::Passed,
     ranks::{extend_passing, retain_passing},
@@ -15,7 +16,6 @@ use crate::{
 
 /// Records are asked for this many at a time.
 const BURST: usize = 128;
-const USUAL_PARTS: usize = 1024;
 const USUAL_ROWS: usize = 768;
 
 /// Finds rows among the segments that are being searched.
@@ -52,7 +52,7 @@ pub(super) struct Part<'a> {
 
 /// The parts that are being read. An entry that passes has its part in the place of a segment.
 pub(super) struct Parts<'a> {
-    pub all: Vec<Part<'a>>,
+    pub all: Buffer<Part<'a>>,
     /// The lead and round with which each row was last found in this pass. Both entries of most good rows pass.
     found: HashMap<RowId, (f32, u8), FixedState>,
     /// How many entries have come as far as that.
@@ -63,7 +63,7 @@ pub(super) struct Parts<'a> {
 impl<'a> Parts<'a> {
     pub fn new(locator: &'a dyn RowLocator) -> Self {
         let found = HashMap::with_capacity_and_hasher(USUAL_ROWS, FixedState::default());
-        Self { all: Vec::with_capacity(USUAL_PARTS), found, found_rows: 0, locator }
+        Self { all: Buffer::default(), found, found_rows: 0, locator }
     }
 
     pub fn begin_pass(&mut self) {
@@ -101,6 +101,10 @@ impl Source for Parts<'_> {
         self.locator.has_bounds()
     }
 
+    fn tells_gone(&self) -> bool {
+        true
+    }
+
     fn bound(
         &mut self,
         passed: &[Passed],
@@ -108,12 +112,13 @@ impl Source for Parts<'_> {
         promises: &Promises,
         bounded: &mut Vec<(f32, Passed)>,
     ) {
-        let mut documents = Vec::with_capacity(passed.len());
+        let mut documents = Buffer::default();
+        documents.reserve(passed.len());
         for some in passed.chunks(BURST) {
             self.ask_for_records(some);
             documents.extend(some.iter().map(|own| self.part(own).records.document(own.entry)));
         }
-        let mut bounds = Vec::new();
+        let mut bounds = Buffer::default();
         self.locator.bounds(&documents, &mut bounds);
         extend_passing(
             bounded,
@@ -133,7 +138,7 @@ impl Source for Parts<'_> {
     }
 
     fn find_rows(&mut self, passed: &[Passed], least: f32, promises: &Promises, entrants: &mut Vec<Entrant>) {
-        let mut all = Vec::with_capacity(passed.len());
+        let mut all = Buffer::default();
         let read = |own: &Passed| {
             let (Part { records, round, .. }, lead) = (self.part(own), self.lead(own, promises));
             ((records.id(own.entry), lead, *round), lead >= least)
@@ -154,9 +159,12 @@ impl Source for Parts<'_> {
             *known = if is_news { (lead, round) } else { *known };
             is_news
         });
-        self.locator.locate(&Vec::from_iter(all.iter().map(|&(id, ..)| id)), &mut |place, segment, row| {
-            let (_, lead, round) = all[place];
-            entrants.push(Entrant { segment, row, lead, round })
-        });
+        self.locator.locate(
+            &Buffer::from_iter(all.iter().map(|&(id, ..)| id)),
+            &mut |place, segment, row| {
+                let (_, lead, round) = all[place];
+                entrants.push(Entrant { segment, row, lead, round })
+            },
+        );
     }
 }

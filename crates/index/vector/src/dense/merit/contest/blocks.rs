@@ -128,7 +128,7 @@ impl<C: DenseCollector> Contest<'_, C> {
     fn sift_crowd(&mut self, blocks: &Blocks, crowd: &mut Crowd) -> Result<(), Stopped> {
         crowd.seconds.resize(self.segments.len(), 0);
         crowd.ruled_out.resize_with(self.segments.len(), FixedBitSet::new);
-        for (all, listed) in [(&blocks.runs, None), (&blocks.lists, Some(blocks))] {
+        for (all, listed) in [(&blocks.runs[..], None), (&blocks.lists[..], Some(blocks))] {
             for mut own in all.chunk_by(|a, b| a.segment == b.segment) {
                 while let Some(&Block { segment, .. }) = own.first() {
                     crowd.piece_rows = (2 * crowd.piece_rows).clamp(PIECE_ROWS[0], PIECE_ROWS[1]);

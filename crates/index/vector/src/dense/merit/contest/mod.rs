@@ -19,6 +19,7 @@ use super::{
     survey::{Mark, Trail},
 };
 use crate::{
+    buffer::Buffer,
     dense::{
         DenseCollector, DenseSearch, DenseSegment, Hopeful, Shortcuts,
         scan::{ALL_SCORES, MANY_INELIGIBLE, SETTLE_ROWS, Sketches},
@@ -61,7 +62,12 @@ pub trait Source {
         false
     }
 
-    /// If so: adds the entries whose rows may reach the gate and matter to the collector, each with the most merit that it may give.
+    /// Whether it gives few rows that are dead or sealed, so that looking each up in the sets of those would be a waste.
+    fn tells_gone(&self) -> bool {
+        false
+    }
+
+    /// If it has bounds: adds the entries whose rows may reach the gate and matter to the collector, each with the most merit that it may give.
     fn bound(
         &mut self,
         _passed: &[Passed],
@@ -141,8 +147,8 @@ pub struct Contest<'a, C> {
     uncounted_tests: usize,
     /// Entries of the segments.
     passed: Vec<Passed>,
-    entrants: Vec<Entrant>,
-    hopeful: Vec<Hopeful>,
+    entrants: Buffer<Entrant>,
+    hopeful: Buffer<Hopeful>,
     crowd: Crowd,
 }
 
@@ -168,8 +174,8 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             outcomes: (0, 0),
             uncounted_tests: 0,
             passed: Vec::new(),
-            entrants: Vec::with_capacity(MOST_PASSED),
-            hopeful: Vec::with_capacity(USUAL_ROWS),
+            entrants: Buffer::default(),
+            hopeful: Buffer::default(),
             crowd: Crowd::default(),
         }
     }
@@ -240,7 +246,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let Pace { first_times, least, growth } =
             if source.has_bounds() { WITH_BOUNDS } else { WITHOUT_BOUNDS };
         let mut batch = (first_times * self.boards.lacking()).max(least);
-        let mut best = Vec::new();
+        let mut best = Buffer::default();
         while 2 * passed.len() > 3 * batch {
             let pivot = near_rank(passed, batch, |own| own.lead);
             best.clear();
@@ -269,7 +275,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             self.sift(passed, source);
             return self.settle();
         }
-        let mut bounded = Vec::new();
+        let mut bounded = Buffer::default();
         source.bound(passed, (self.gate(), self.collector), &self.promises, &mut bounded);
         let mut batch = SETTLE_ROWS.max(self.boards.lacking() * 2);
         while !bounded.is_empty() {
@@ -277,7 +283,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
             if first > 0 {
                 bounded.select_nth_unstable_by(first, |a, b| a.0.total_cmp(&b.0));
             }
-            self.sift(&Vec::from_iter(bounded.drain(first..).map(|(_, own)| own)), source);
+            self.sift(&Buffer::from_iter(bounded.drain(first..).map(|(_, own)| own)), source);
             self.settle()?;
             let gate = self.gate();
             retain_passing(&mut bounded, |&(merit_at_most, _)| merit_at_most >= gate);
@@ -292,7 +298,7 @@ impl<'a, C: DenseCollector> Contest<'a, C> {
         let Self { segments, scorer, entrants, hopeful, .. } = self;
         entrants.clear();
         source.find_rows(passed, self.promises.least_lead(gate), &self.promises, entrants);
-        if self.gone.iter().any(Option::is_some) {
+        if !source.tells_gone() && self.gone.iter().any(Option::is_some) {
             let gone = &self.gone;
             entrants.retain(|it| {
                 !gone[it.segment as usize].as_ref().is_some_and(|gone| gone.contains(it.row as usize))

@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     DenseCollector, Generation,
+    buffer::Buffer,
     dense::{
         Place,
         directory::CellSet,
@@ -111,15 +112,15 @@ pub struct TableReader<'a> {
     kernel: Kernel,
     parts: Parts<'a>,
     /// By part: its sketches, if it is read by rows.
-    sketches: Vec<&'a [u8]>,
+    sketches: Buffer<&'a [u8]>,
     /// Entries whose other tags have yet to be tested: their part, those tags and their places.
-    untested: Vec<(u32, &'a [u8], Range<u32>)>,
+    untested: Buffer<(u32, &'a [u8], Range<u32>)>,
     blocks: Blocks,
-    columns: Vec<ColumnBlock<'a>>,
+    columns: Buffer<ColumnBlock<'a>>,
     /// By block of columns, whose place here is its [name](ColumnBlock::part).
-    factors: Vec<(&'a Factors, u32)>,
-    weighed: Vec<Weighed>,
-    passed: Vec<Passed>,
+    factors: Buffer<(&'a Factors, u32)>,
+    weighed: Buffer<Weighed>,
+    passed: Buffer<Passed>,
     /// The cells that are left to the segments.
     crowded: Vec<GroupedCell>,
     /// What an entry that passes has cost in the last crowd.
@@ -130,22 +131,19 @@ pub struct TableReader<'a> {
 
 impl<'a> TableReader<'a> {
     pub fn new(TableView { table, step, filter, locator }: TableView<'a>) -> Self {
-        let mut blocks = Blocks::default();
-        blocks.runs.reserve(8 * BATCH_CELLS);
-        blocks.singles.reserve(16 * BATCH_CELLS);
         Self {
             table,
             step,
             filter,
             kernel: Kernel::best(),
             parts: Parts::new(locator),
-            sketches: Vec::with_capacity(16 * BATCH_CELLS),
-            untested: Vec::new(),
-            blocks,
-            columns: Vec::new(),
-            factors: Vec::new(),
-            weighed: Vec::new(),
-            passed: Vec::with_capacity(MOST_GUESSED),
+            sketches: Buffer::default(),
+            untested: Buffer::default(),
+            blocks: Blocks::default(),
+            columns: Buffer::default(),
+            factors: Buffer::default(),
+            weighed: Buffer::default(),
+            passed: Buffer::default(),
             crowded: Vec::new(),
             entry_cost: None,
             is_amid_crowd: false,
@@ -176,7 +174,7 @@ impl<'a> TableReader<'a> {
     ) -> Result<Vec<GroupedCell>, Stopped> {
         let Some(shelf) = self.table.shelf(generation) else { return Ok(Vec::new()) };
         let mut later = groups.clone().flat_map(|group| group.cells);
-        let (mut usual, mut large) = (Vec::with_capacity(later.clone().count()), Vec::new());
+        let (mut usual, mut large) = (Buffer::default(), Buffer::default());
         later.by_ref().take(BATCH_CELLS / 2).for_each(|&cell| ask_for(shelf, cell));
         for (group, Group { cells, bar, round }) in (0..).zip(groups) {
             for &number in cells {
@@ -185,15 +183,8 @@ impl<'a> TableReader<'a> {
                 let tail_length = shelf.tail_lengths[usize::from(number)];
                 let (place, entries) = (GroupedCell { group, cell: number }, self.entries(cell, tail_length));
                 let own = if entries > LARGE_CELL { &mut large } else { &mut usual };
-                own.push(Probed {
-                    cell,
-                    place,
-                    number: own.len() as u16,
-                    tail_length,
-                    entries: entries as u32,
-                    bar,
-                    round,
-                });
+                let number = own.len() as u16;
+                own.push(Probed { cell, place, number, tail_length, entries: entries as u32, bar, round });
             }
         }
         if contest.lacking() > 0 {
@@ -204,7 +195,7 @@ impl<'a> TableReader<'a> {
                 .try_for_each(|batch| self.read_warily(batch, f32::INFINITY, contest))?;
         }
         self.enter(contest)?;
-        large.into_iter().try_for_each(|probed| self.read_large(probed, contest))?;
+        large.iter().try_for_each(|&probed| self.read_large(probed, contest))?;
         self.crowded.sort_unstable();
         self.crowded.dedup();
         Ok(std::mem::take(&mut self.crowded))
