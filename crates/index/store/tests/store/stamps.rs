@@ -55,7 +55,7 @@ fn a_late_copy_of_a_draft_loses_to_its_correction_after_merges_and_a_restart() {
 #[test]
 fn a_vector_that_moves_to_a_new_codebook_keeps_its_stamp_and_its_writers_commit() {
     let (mut history, _, store) = loaded(200);
-    history.commit(Index::Dense, [sent_at(10, 1)]);
+    history.commit(Index::Dense, [sent_at(10, 5)]);
     history.feed(&store);
     let draft = read(&store, history.view(), Index::Dense, [0]);
     let written = history.newest().dense;
