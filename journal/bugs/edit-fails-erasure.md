@@ -10,4 +10,4 @@
 
 **Test.** `an_edit_after_the_cut_counts_only_if_it_replaced_a_withheld_draft`.
 
-**Cost.** Six more numbers in memory for a filing with a doubt. No file has them, so a shard that has restarted since the edit still counts the filing until the next erasure.
+**Cost.** Six more numbers in memory for a filing with a doubt. No file had them, so a restart brought the fault back, until [a later fix](restart-counts-erased-draft.md).

@@ -37,6 +37,8 @@ pub struct Documents {
     /// Each index's oldest readable commit by its manifest. Not even a restart makes an older one readable.
     pub oldest_saved: Mutex<Commits>,
     last_release: AtomicU64,
+    /// The table has all the doubts up to this keyword commit.
+    pub doubts_through: Mutex<Commit>,
     /// Shared from the finding of an entry until it has been changed, and exclusive while entries are freed.
     freeing: RwLock<()>,
     /// Shared by the sweeps that free entries, which skip their turn while it is exclusive.

@@ -102,13 +102,15 @@ impl<F: IndexFormat> IndexStore<F> {
             self.replace(&mut merge, Arc::new(merged));
         }
 
+        let replaced_drafts = tidemark_core::Since(self.replaced_drafts());
         let mut saved = self.saved.lock();
         self.write_codebooks(&snapshot.assignments, &mut saved)?;
         let assignments = snapshot.assignments.history.clone();
         let codebooks = snapshot.assignments.codebooks.keys().copied().collect();
         let (erased, empty) = (saved.manifest.erased, Manifest::empty(&self.config));
         let waiver_times = self.waiver_times.lock().clone();
-        let manifest = Manifest { timeline, assignments, codebooks, erased, waiver_times, ..empty };
+        let manifest =
+            Manifest { timeline, assignments, codebooks, erased, waiver_times, replaced_drafts, ..empty };
         self.write_manifest(manifest, &mut saved)?;
         let has_old_codebook = !snapshot.assignments.under_old_codebooks().is_empty();
         self.has_saved_old_codebook.store(has_old_codebook, Ordering::Release);

@@ -7,19 +7,19 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, Since};
 use tidemark_env::state_file::Version;
 use tidemark_env::{Disk, File, disk::ends_in_checksum};
 use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Assignment, Generation};
 
-use super::WaiverTimes;
+use super::{WaiverTimes, facts::ReplacedDrafts};
 use crate::{Part, Store, StoreConfig, StoreError, config::Shape, retention::Retention, timeline::Timeline};
 
 pub const FOLDER: &str = "store";
 /// Of manifests and codebook files. Segments carry their own. Version 2 is laid out as 1 is, but may name files that
 /// a program which reads only version 1 would take for damaged. Version 3 adds the waivers' times, version 4 `cooled`,
-/// and version 5 `words`.
+/// version 5 `words`, and version 6 `replaced_drafts`.
 pub const VERSION: Version = Version::ByLevel(|it| it.manifest);
 
 /// One checkpoint of one index. Replacing this file is what makes the checkpoint happen.
@@ -44,6 +44,8 @@ pub struct Manifest {
     /// The rules for words that all its keyword segments have, or 0 if they may differ.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     pub words: u8,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    pub replaced_drafts: Since<8, ReplacedDrafts>,
 }
 
 impl Manifest {
@@ -59,6 +61,7 @@ impl Manifest {
             waiver_times: WaiverTimes::default(),
             cooled: Commit::ZERO,
             words: config.level.formats().words,
+            replaced_drafts: Since::default(),
         }
     }
 

@@ -116,6 +116,9 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     };
     removals.note_those_without_rows(documents);
     reopened.keyword.note_saved_facts()?;
+    for index in Index::ALL {
+        crate::store::with_index!(reopened, index, |store| store.recall_replaced_drafts());
+    }
     Ok(reopened)
 }
 

@@ -312,3 +312,37 @@ fn an_edit_after_the_cut_counts_only_if_it_replaced_a_withheld_draft() {
     counted.sort();
     assert_eq!(counted, [id(1), id(2)]);
 }
+
+#[test]
+fn an_edit_after_the_cut_does_not_count_after_restarts_unless_a_later_doubt_covers_what_it_replaced() {
+    tidemark_core::Level::L8.apply(edit_and_restart);
+}
+
+fn edit_and_restart() {
+    let (mut history, disk, mut store) = loaded(0);
+    history.commit_to_all([put(0, 1), put(1, 1)]);
+    history.commit(Index::Keyword, [doubt(0, 1), doubt(1, 1)]);
+    history.commit_to_all([put(0, 2), put(1, 2)]);
+    let cut = history.newest();
+    let counted = |store: &Store, history: &History| {
+        store
+            .count_withheld(&CountWithheld { view: history.view(), cut, most_ids: 9 }, &|| false)
+            .unwrap()
+            .ids
+    };
+    for revision in [3, 4] {
+        history.commit_to_all([put(0, revision), put(1, revision)]);
+        history.expire();
+        history.feed(&store);
+        compact(&store);
+        store = restart(store, &disk);
+        history.feed(&store);
+        assert_eq!(counted(&store, &history), [""; 0]);
+    }
+    history.commit(Index::Keyword, [Op::Doubt(Doubt::through(key(1), Revision(2), 77))]);
+    history.feed(&store);
+    assert_eq!(counted(&store, &history), [id(1)]);
+    let store = restart(store, &disk);
+    history.feed(&store);
+    assert!(counted(&store, &history).contains(&id(1)));
+}
