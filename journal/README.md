@@ -27,6 +27,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Searches during a mass seal](mass-seals.md)
 - [Old tombstones leave the segments](cold-tombstones.md)
 - [Gaps for every cut](gaps-for-every-cut.md)
+- [A released text is listed as withheld while its shards are down](released-text-in-an-outage.md)
 
 ## Earlier designs of seals
 
@@ -49,6 +50,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Walls](walls.md)
 - [Fair shares of search time](fair-shares.md)
 - [Take hidden rows out of the statistics by segment](uncounted-rows.md)
+- [Limits of walls and seals: what was tried](limits-of-walls-and-seals.md)
 
 ## Corrections and patches
 
@@ -58,6 +60,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [The voters date a batch that has no stamp](dating-by-voters.md)
 - [Patches, and following the keyword index](patches-and-followers.md)
 - [One rule for stamps and outcomes](one-rule-for-stamps.md)
+- [Puts that name their start](puts-that-name-their-start.md)
 
 ## Upgrades
 
@@ -82,6 +85,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [A lender that filled its disk, and a disk that hangs](lending-and-hung-disks.md)
 - [A shard's reserve, and shortages that pass](a-reserve-for-todays-seals.md)
 - [A no outweighs a yes](a-no-outweighs-a-yes.md)
+- [Refilling from all peers](refill-from-all-peers.md)
 
 ## Reading legal text
 
@@ -103,6 +107,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [A filter alone, and zeros that mislead](filters-alone-and-false-zeros.md)
 - [The same documents left out, however the cluster is split](left-out-across-a-split.md)
 - [A check that fails closed](a-check-that-fails-closed.md)
+- [How many true quotations a check finds](true-quotations.md)
 
 ## Import and models
 
@@ -110,6 +115,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Import takes only styles that it knows](harmless-styles.md)
 - [Reading PDF and Word files](reading-pdf-files.md)
 - [From a file of opinions to three stages](text-to-vectors.md)
+- [Labels over the words of a scan](labels-over-ocr.md)
 
 ## The keyword stage
 
@@ -124,6 +130,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Pasted paragraphs: 8% cheaper, where we wanted half](keyword-paragraphs.md)
 - [The dearest searches, and a cursor's later pages](keyword-tail.md)
 - [The keyword stage without AVX-512](keyword-without-avx-512.md)
+- [Near-duplicates in the keyword stage](keyword-crowds.md)
 
 ## Phrases and connectors
 
@@ -132,6 +139,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Phrases and connectors: allow for marks where they lie](routes-through-positions.md)
 - [Conditions: a glance before the sieve, and a floor that gained nothing](glances-and-floors.md)
 - [Citations back near their cost, and a shorter tail for connectors](crowded-conditions.md)
+- [A tenth off conditions, not a quarter](conditions-plateau.md)
 
 ## The dense stage
 
@@ -178,6 +186,8 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Upkeep gives way, and other shares of a shard's cores](upkeep-gives-way.md)
 - [A slow replica was worse than a dead one](slow-replicas.md)
 - [One slow machine, and every write](one-slow-machine.md)
+- [A starved leader](a-starved-leader.md)
+- [Why one gateway did the shedding](even-refusals.md)
 
 ## Writes and merges
 
@@ -218,6 +228,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [Runs on many machines](growth-runs.md)
 - [Live splits](live-splits.md)
 - [Growing to 400 million documents](400-million.md)
+- [What the 64 cores are asked at level 8](questions-for-64-cores-at-level-8.md)
 
 ## Workloads and past figures
 

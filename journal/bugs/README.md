@@ -65,6 +65,8 @@ A write, seal or admin's call arrived after its sender had moved on, or was deci
 - [Running `seals settle` again released or destroyed a text that nobody saw](settle-again-takes-unseen-text.md)
 - [`import` and `encode` left a filing with the vectors of another text](vectors-of-another-text.md)
 - [A writer's watermark passed a correction that had lost to its draft](watermark-passes-a-correction-with-a-low-stamp.md)
+- [A new client's patch lost to a put from before it began](late-first-stamp-loses-patch.md)
+- [A put undid a correction whose writer had begun earlier](put-undoes-correction-with-older-stamp.md)
 
 ## A seal by filter guessed which text it covered
 
@@ -138,6 +140,7 @@ Until 0.6.0 a rule deleted or veiled by what it could infer about drafts and his
 - [A rule that was lifted and released still withheld a later filing](lifted-rule-goes-on-withholding.md)
 - [A mistaken rule took public hits out of receipts for good](mistaken-rule-strips-receipts.md)
 - [A whole release of a rule failed for a filing that an admin had sealed](whole-release-named-what-nobody-can-settle.md)
+- [A mistaken rule kept hits out of receipts that nobody could release](mistaken-rule-outlasts-its-release.md)
 
 ## A backup, restore or audit log left something out
 
@@ -192,6 +195,9 @@ State that lived in one place was not carried to the next cluster, or was carrie
 - [A follower on S3 went on after its backup was gone](s3-follower-outlives-its-backup.md)
 - [A held-up follower took a seal out of a backup](second-follower-takes-seal-out.md)
 - [A restore over a slow link always lost to the running follower](slow-restore-loses-to-follower.md)
+- [The log of reads had no trace of a large docket's number](common-values-missing-from-audit.md)
+- [Scores were wrong after a handover](handover-drops-sealed-text-from-scores.md)
+- [A restore showed a walled draft's vectors beside its correction](restore-forgets-corrections.md)
 
 ## Two histories were taken for one
 
@@ -402,6 +408,10 @@ Something that a client controls could grow without limit, ignored its deadline,
 - [Redactions that one fleet had yet to deliver stalled all searches](redactions-under-lag-stall-searches.md)
 - [A warning about a filter visited every filing](warning-scans-every-filing.md)
 - [Withheld filings with no vectors stalled all searches](withheld-without-vectors-stall-searches.md)
+- [The keyword stage judged every near-duplicate](keyword-stage-judges-every-copy.md)
+- [A redacted filing cost searches more for good](redacted-filings-stay-slow.md)
+- [Silent connections kept new clients out of a gateway with TLS](silent-sockets-block-tls.md)
+- [Unread HTTP/2 answers took a gateway's memory with no bound](unread-answers-fill-a-gateway.md)
 
 ## A wait did not allow for slowness
 
@@ -441,6 +451,7 @@ A fixed timeout, or a retry that began again from nothing, never succeeded under
 - [Under a steady lag of 7 s, nothing could be settled or exported](settling-never-ends-under-lag.md)
 - [Frequent calls of `erase` erased nothing](each-erase-restarts-the-last.md)
 - [An ordinary edit failed the wait for an erasure](edit-fails-erasure.md)
+- [After a restart, an erasure counted a draft that was gone](restart-counts-erased-draft.md)
 
 ## Erasure missed a place
 
@@ -560,6 +571,7 @@ A cell or column had two readings, and import chose one. It is now [exact, or re
 - [A Delta table's files brought back its deleted rows](table-files-show-deleted-rows.md)
 - [A folder's column was lost above a plain folder](folder-column-above-a-plain-folder.md)
 - [`patch` stored names and values otherwise than import](patch-has-its-own-parser.md)
+- [A file with no digit in its name lost a far folder's column](far-folder-column-dropped.md)
 
 ## Import guessed at how a page looks
 
@@ -599,6 +611,8 @@ Markup joined or split words, or hid text that import then stored. See [harmless
 - [A wide OCR word dropped its neighbours](a-wide-ocr-word-dropped-its-neighbours.md)
 - [Three plain kinds of PDF page were misread](plain-pdf-pages-misread.md)
 - [Word's numbers were changed by the reader](word-numbers-changed-by-the-reader.md)
+- [A PDF list that filled its page lost its numbers](pdf-list-loses-its-numbers.md)
+- [Word text was stored though its row or another frame hid it](word-row-cuts-off-stored-text.md)
 
 ## Equal values were spelled differently
 
@@ -651,6 +665,8 @@ A sign, name, citation or page mark was read by its neighbours alone. See [the g
 - [A counted name found nothing if a party began with `Corporation`](counted-name-finds-nothing.md)
 - [A counted case name matched thousands of unrelated filings](counted-name-spills-words.md)
 - [A statute was missed where a supplement stood before its title](supplement-before-title-missed.md)
+- [Words of a counted caption matched by themselves](caption-words-match-alone.md)
+- [`cites` and a count took a page mark for a volume](page-mark-passes-for-volume.md)
 
 ## A search stopped early, or mixed two views
 
@@ -714,6 +730,9 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A large patch was never saved beside a busy writer](large-patch-is-never-saved.md)
 - [A late writer undid corrections if the log had restarted](late-stamp-lands-in-a-step.md)
 - [One trailing replica got searches with a tight limit refused](trailing-replica-refuses-tight-limits.md)
+- [Three lists returned no session, and one left out edits](lists-return-no-session.md)
+- [A rule that ended before 0.6.0 missed the plain spelling of its own value](old-seal-misses-an-en-dash.md)
+- [A patch had its filings encoded again](patch-is-encoded-again.md)
 
 ## A check took what it had not read for a match
 
@@ -751,6 +770,13 @@ The console, a command or the Python client trusted a state or a default of its 
 - [Some block quotations in a PDF file were not seen](check-misses-blocks-in-pdf.md)
 - [A false quotation of a case passed as another source](check-takes-case-quotation-for-other-source.md)
 - [A middle initial bore out an invented name](check-takes-initial-for-a-word.md)
+- [A check dropped a number in bold from a quotation](check-drops-emphasised-number.md)
+- [A check gave a case's `Id.` to the record](check-gives-id-to-the-record.md)
+- [A check did not see several forms](check-misses-bare-forms.md)
+- [A check took a caption's full stop for an abbreviation's dot](check-takes-full-stop-for-abbreviation.md)
+- [A check took a lesser word of a party for its name](check-takes-lesser-word-for-a-name.md)
+- [A check tested neither the court nor whose words were cited](check-tests-no-court-or-dissent.md)
+- [The command of 0.6.0 passed a name in doubt](old-command-passes-doubtful-name.md)
 
 ## A hidden filing showed by a side door
 
@@ -764,6 +790,9 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A wall around `M-7` showed `m-7`](wall-shows-other-spellings.md)
 - [A walled draft's vectors gave its text](walled-drafts-vectors.md)
 - [A `like` receipt of 0.6.0 lost its hits to a seal from before it](old-like-receipt-loses-its-hits.md)
+- [A colleague's check told of a walled filing's name](check-receipt-tells-a-walled-name.md)
+- [After a restore, a receipt withheld a released text that had been sent again](receipt-withholds-a-resent-text.md)
+- [A sorted list skipped a group when a filing crossed the wall](wall-skips-a-collapsed-group.md)
 
 ## The console kept or showed the wrong thing
 
@@ -793,3 +822,4 @@ The console, a command or the Python client trusted a state or a default of its 
 - [The README's first command did not run](readme-command-names-no-program.md)
 - [An upgrade step ended holds, and three steps were missing](upgrade-step-ends-holds.md)
 - [An upgrade step lifted the only rule](upgrade-step-lifts-only-rule.md)
+- [The benchmark faulted right answers](the-benchmark-faulted-right-answers.md)
