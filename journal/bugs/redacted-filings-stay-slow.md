@@ -6,6 +6,6 @@
 
 **Fix.** The line's flag for hidden versions now also says whether a delete covers one of the latest. A tombstone below them all can change no view that includes those versions.
 
-**Test.** `a_redacted_document_is_judged_by_its_line_once_every_index_has_the_new_revision`. `an_entry_keeps_exactly_what_a_plain_document_does` compares both ways on random histories.
+**Test.** `a_redacted_document_is_judged_by_its_line_once_every_index_has_the_new_revision`. It was seen to fail without the fix. `an_entry_keeps_exactly_what_a_plain_document_does` compares both ways on random histories.
 
-**Cost.** A change to an entry that has tombstones finds the highest once more.
+**Cost.** The tester's search now takes 82 ms at first, 76 after the edits and 85 after a restart. A change to an entry that has tombstones finds the highest once more.
