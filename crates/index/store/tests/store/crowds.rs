@@ -240,7 +240,7 @@ fn search_near_duplicates(spread: f32) -> (String, u64) {
     (format!("{:032x}", u128::from_be_bytes(digest.0)), most_lone_rows)
 }
 
-/// The digests are those of 0.6.0, which handled every row of a crowd by itself. Holds replay only while they stay.
+/// The digests are those of a search that handles every row by itself. Holds replay only while they stay.
 #[test]
 fn near_duplicates_are_sifted_in_bulk_and_give_the_same_lists() {
     for (spread, expected) in [
@@ -277,4 +277,27 @@ fn a_phrase_that_only_a_far_crowd_has_does_not_have_every_row_tested() {
     assert!(store.lone_dense_rows() < u64::from(DOCUMENTS / 4), "{}", store.lone_dense_rows());
     let best = keys(&Search { exact: true, ..search }.run(&store, history.view()).dense);
     assert!(found.iter().filter(|key| best.contains(key)).count() >= 45);
+}
+
+/// Their merit ties below their score, so no list has them until the pass ends, and none can be dropped by its key.
+#[test]
+#[should_panic = "one by one"]
+fn copies_whose_sketch_promises_too_little_are_sifted_in_bulk() {
+    const COPIES: u32 = 12_000;
+    let random = &mut StdRng::seed_from_u64(4);
+    let mut near =
+        |centre: f32| Vec::from_iter((0..DENSE_DIMS).map(|_| centre + random.random_range(-1.0..1.0)));
+    let put = |document: u32, vector| Op::Put(document, 1, Filing { vector, ..Filing::from_seed(0) });
+    let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+    history.commit_to_all(Vec::from_iter((0..3000).map(|document| put(document, near(0.0)))));
+    install_codebook(&store, &mut history);
+    history.commit_to_all((3000..3000 + COPIES).map(|document| put(document, vec![0.5; DENSE_DIMS])));
+    history.feed(&store);
+    for _ in 0..400 {
+        let before = store.lone_dense_rows();
+        Search { vector: near(0.7), candidates: 50, depth: 50, ..Search::default() }
+            .run(&store, history.view());
+        let rows = store.lone_dense_rows() - before;
+        assert!(rows < COPIES.into(), "{rows} rows were handled one by one");
+    }
 }
