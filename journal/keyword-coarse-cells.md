@@ -148,4 +148,4 @@ With AVX2, one run of both gave 0.41 for one word, 0.98 for two to four and 1.01
 | The workload's words | 45,000 | 0.4% | 8% |
 
 The last column is what a sketch would let a search probe. On the stand-in a list has only 29 postings in a piece, so much of the cost is for each list and piece.
-What is left to try is a format with sketches for rarer words again, which gives back some of the 60 bytes a document.
+Sketches for rarer words were [tried later](keyword-fewer-steps.md#what-failed), and gave two to four words nothing.

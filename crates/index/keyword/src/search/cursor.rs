@@ -1,6 +1,6 @@
 //! Goes through a sparse list's postings, a piece at a time.
 
-use std::{mem::MaybeUninit, ops::Range};
+use std::ops::Range;
 
 use super::{
     kernels::{Kernels, LANES},
@@ -151,12 +151,9 @@ impl Cursor {
     ) {
         let (first, lanes) = (self.next.min(BLOCK), STEPS * LANES);
         let own: &[_; STEPS] = self.rows[first..].as_chunks().0.first_chunk().expect("they run on");
-        let (own_tfs, mut padded) = (&list.tfs[BLOCK * self.block + first..], MaybeUninit::uninit());
-        let own_tfs = match own_tfs.get(..lanes) {
-            Some(own_tfs) => own_tfs,
-            None => pad(own_tfs, &mut padded),
-        };
-        let own_tfs = own_tfs[..lanes].as_chunks::<LANES>().0;
+        // All steps start within a block only if it reaches past a quad. The list's rows then take over 64 bytes, and
+        // those and the buffer's padding follow the tfs.
+        let own_tfs = list.tfs[BLOCK * self.block + first..][..lanes].as_chunks::<LANES>().0;
         let (offsets, tfs, bounds) = (
             &mut room.offsets[*count..][..lanes],
             &mut room.tfs[*count..][..lanes],
@@ -190,12 +187,4 @@ impl Cursor {
         }
         LANES * step + kernels.below(&rows[step % ALL_STEPS], row)
     }
-}
-
-/// The last list of a buffer has less than a block after its tfs.
-#[cold]
-fn pad<'p>(tfs: &[u8], padded: &'p mut MaybeUninit<[u8; BLOCK]>) -> &'p [u8] {
-    let padded = padded.write([0; _]);
-    padded[..tfs.len()].copy_from_slice(tfs);
-    padded
 }
