@@ -78,4 +78,6 @@ So what stands in the way is the number of lines that the rule asks for. Reading
 - A missing crowd still costs about 20 ns a row, half of it in the table before its cells are given up. Reading its coarse planes alone takes 2.
 - Aimed phrases go through the cards or links of all their matches, at 35 ns each or more.
 - Exact copies whose sketch promises less than their score are still tested one by one. Their merit ties, and no list has them until the pass ends. `copies_whose_sketch_promises_too_little_are_sifted_in_bulk` is expected to fail.
-- The seal itself was never dear in this stage. The full-size Mass seal ran on a cluster that still had the Dump's 300,000.
+- **A real Mass seal is no cheaper.** Two clusters ran side by side, each with one partition, 500,000 documents and 25,000 sealed. The stage took 3.1 ms a search before these changes and 3.3 after, in one run.
+  That is three times the figure at rest. The later shard's profile is led by unpacking documents' entries, at about 10%, and a real Dump's had 13%. Which documents those are is not traced.
+  Searches that are pinned before the seal may be the cause, since [a lone partition widens by itself](mass-seals.md#pinning-again). The full-size run also still had the Dump's 300,000.
