@@ -421,6 +421,18 @@ fn no_word_of_a_caption_matches_by_itself() {
 }
 
 #[test]
+fn a_volume_that_may_call_a_footnote_is_still_one() {
+    for (citation, before) in [("1 Stat. 85", "§ 25."), ("1 L.Ed. 440", "2 Dall. 419,")] {
+        let query =
+            Level::L8.apply(|| Query::parse(citation, Syntax::Legal).unwrap().with_true_volumes()).unwrap();
+        let text =
+            format!("See the Act, {before} {citation}, which gives the writ.\n\n1 That has changed.\n");
+        assert!(query.matches(&text), "{text}");
+        assert!(!query.matches(&format!("See Stahl, 7 *{citation}, which gives the writ.")));
+    }
+}
+
+#[test]
 fn a_page_mark_is_no_volume() {
     let marked = "In Stahl v. Ohio, 424 *384 U. S. 1 (1976), we upheld it";
     for text in ["384 U.S. 1", "\"384 U.S. 1\"", "384 U.S. 1 /p upheld", "privacy OR 384 U.S. 1"] {

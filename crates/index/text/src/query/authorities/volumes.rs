@@ -10,6 +10,8 @@ use crate::{Condition, Demand, Mark, Marks, Pattern, Query, Slot, Term};
 
 /// A reporter begins a new series after this.
 const MOST_VOLUMES: u32 = 999;
+/// Hardly any filing has more.
+const MOST_FOOTNOTES: u32 = 250;
 
 /// The slots of a citation that begins with its volume.
 fn citation<'p>(pattern: &'p Pattern, terms: &[Term]) -> Option<&'p [Slot]> {
@@ -24,16 +26,29 @@ fn citation<'p>(pattern: &'p Pattern, terms: &[Term]) -> Option<&'p [Slot]> {
 }
 
 /// That a text which has the citation does not have it only with another volume before an aside.
-fn guard(slots: &[Slot], any_volume: &Slot) -> Condition {
-    let mut plain = slots.to_vec();
-    let words = plain[0].spellings[0].len();
-    plain[0].demands.resize(words, Demand::default());
-    plain[0].demands[0].lacks = plain[0].demands[0].lacks | Marks::of(Mark::Aside);
+fn guard(slots: &[Slot], terms: &[Term], any_volume: &Slot) -> Condition {
+    let with_volume = |slots: &[Slot], has: Marks, lacks: Marks| {
+        let mut own = slots.to_vec();
+        let words = own[0].spellings[0].len();
+        own[0].demands.resize(words, Demand::default());
+        let first = &mut own[0].demands[0];
+        *first = Demand { has: first.has | has, lacks: first.lacks | lacks };
+        Condition::Has(Pattern::Spelled(own))
+    };
+    let aside = Marks::of(Mark::Aside);
+    // The second changes no answer. It spares nearly every text the last, which reads a thousand lists.
+    let mut ways = vec![
+        with_volume(slots, Marks::NONE, aside),
+        Condition::Not(Box::new(with_volume(slots, aside, Marks::NONE))),
+    ];
+    // The `1` of `2 Dall. 419, 1 L.Ed. 440` is an aside too, if it may call a footnote. Then the text has that note's number.
+    let volume = slots[0].spellings[0][0];
+    if terms[volume].text.parse().is_ok_and(|it: u32| it <= MOST_FOOTNOTES) {
+        ways.push(with_volume(&[Slot::of(vec![vec![volume]])], Marks::NONE, aside));
+    }
     let after_volume = Pattern::Spelled([std::slice::from_ref(any_volume), slots].concat());
-    Condition::Any(vec![
-        Condition::Has(Pattern::Spelled(plain)),
-        Condition::Not(Box::new(Condition::Has(after_volume))),
-    ])
+    ways.push(Condition::Not(Box::new(Condition::Has(after_volume))));
+    Condition::Any(ways)
 }
 
 fn guarded(condition: &Condition, terms: &[Term], any_volume: &mut impl FnMut() -> Slot) -> Condition {
@@ -45,7 +60,8 @@ fn guarded(condition: &Condition, terms: &[Term], any_volume: &mut impl FnMut() 
         Condition::Has(pattern) => {
             let sides =
                 if let Pattern::Chain(sides, _) = pattern { sides } else { std::slice::from_ref(pattern) };
-            let guards = sides.iter().filter_map(|it| citation(it, terms)).map(|it| guard(it, &any_volume()));
+            let guards =
+                sides.iter().filter_map(|it| citation(it, terms)).map(|it| guard(it, terms, &any_volume()));
             let mut all = Vec::from_iter([condition.clone()].into_iter().chain(guards));
             if all.len() == 1 { all.remove(0) } else { Condition::All(all) }
         }
