@@ -442,6 +442,38 @@ fn a_frames_text_is_given_only_if_a_shaded_frame_is_surely_elsewhere() {
 }
 
 #[test]
+fn a_frame_grows_with_its_text() {
+    let frame = |size: &str, x: u32, y: u32| {
+        format!(
+            r#"<w:framePr {size} w:wrap="around" w:hAnchor="page" w:vAnchor="page" w:x="{x}" w:y="{y}"/>"#
+        )
+    };
+    let (wide, public) = (r#"w:w="2000""#, paragraph("", "Public."));
+    let bar = |x, y| paragraph(&(frame(wide, x, y) + r#"<w:shd w:fill="000000"/>"#), "");
+    let framed = |size, text| paragraph(&frame(size, 2000, 3000), text);
+    let long = "The name of the witness who came that day is Zebulon";
+    for (name, bars, far) in [
+        (framed(wide, "Name").repeat(3) + &framed(wide, "Zebulon"), bar(2000, 3700), bar(2000, 4400)),
+        (framed(wide, long), bar(2000, 3450), bar(2000, 4400)),
+        (framed("", long), bar(5000, 3000), bar(8000, 3000)),
+        (framed(wide, "Zebulon"), bar(2000, 2400).repeat(4), bar(2000, 2400)),
+    ] {
+        for (bars, is_shown) in [(bars, false), (far, true)] {
+            assert_eq!(
+                stores_the_name(&[&*name, &public, &bars, &public].concat()),
+                is_shown,
+                "{name}{bars}"
+            );
+            assert_eq!(
+                stores_the_name(&[&*bars, &public, &name, &public].concat()),
+                is_shown,
+                "{bars}{name}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_rows_lines_are_broken_between_words_and_by_their_font() {
     let stores = |own: &str, text: &str, twips| {
         stores_the_name(&table(&[row(&exactly(twips), &[("", &format!("<w:p>{}</w:p>", run(own, text)))])]))
@@ -452,6 +484,9 @@ fn a_rows_lines_are_broken_between_words_and_by_their_font() {
         assert!(!stores(wider, line, 240) && stores(wider, line, 480), "{wider}");
     }
     assert!(!stores("", "Commonwealthsman Commonwealthsman CommonwealthZebulon", 480));
+    for filling in ["§".repeat(24), "\u{2003}".repeat(12)] {
+        assert!(!stores("", &format!("A{filling} Zebulon"), 240), "{filling}");
+    }
 }
 
 #[test]

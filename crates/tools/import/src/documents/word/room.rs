@@ -92,6 +92,18 @@ pub fn least_height<'a, 'i>(block: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> f32
     count * height
 }
 
+/// What a paragraph of this width takes, with the space above and below it.
+pub fn height<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>, width: f32) -> f32 {
+    let mut room = Room { width, height: 0.0 };
+    fill(paragraph, styles, &mut room, &mut Vec::new());
+    -room.height
+}
+
+/// How far its longest line reaches, on a page of the usual width.
+pub fn natural_width<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> f32 {
+    Lines::of(paragraph, styles, USUAL_WIDTH_POINTS).span.map_or(0.0, |it| it.1.min(USUAL_WIDTH_POINTS))
+}
+
 /// Whether a paragraph's lines are too low for its letters, or it is pushed off the page.
 pub fn is_crushed<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>, page_width: f32) -> bool {
     const MARGIN_POINTS: f32 = 144.0;

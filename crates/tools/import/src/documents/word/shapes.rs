@@ -4,7 +4,7 @@ use roxmltree::Node;
 
 use super::{
     attribute, child, name,
-    room::{least_height, points, twips},
+    room::{height, least_height, natural_width, points, twips},
     styles::{Styles, colour},
 };
 use crate::documents::Colour;
@@ -15,6 +15,8 @@ const UNITS_PER_POINT: f64 = 12_700.0;
 /// The most height of a page, and the usual width of its text.
 const PAGE_POINTS: f32 = 1008.0;
 const TEXT_POINTS: f32 = 468.0;
+/// So many fill a page.
+const MOST_LINES: usize = 128;
 /// Those of Word's older way to draw.
 const OLD_SHAPES: [&str; 7] = ["shape", "rect", "roundrect", "oval", "polyline", "line", "image"];
 
@@ -93,9 +95,16 @@ pub fn is_covering_frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i
     if !matches!(wrap, Some("none" | "through")) {
         // Text flows around this frame, but other frames do not.
         return Place::of(paragraph, styles).is_some_and(|own| {
-            !styles.paints(paragraph).is_empty()
-                && (own.meets_words(paragraph.prev_siblings(), true, styles)
-                    || own.meets_words(paragraph.next_siblings(), false, styles))
+            !styles.paints(paragraph).is_empty() && {
+                let frame = paragraph.prev_siblings().skip(1).take_while(|it| own.has(*it, styles));
+                let frame = frame.chain(paragraph.next_siblings().take_while(|it| own.has(*it, styles)));
+                let own = frame
+                    .filter(|it| name(*it) == "p")
+                    .take(MOST_LINES)
+                    .fold(own.clone(), |own, it| own.with(it, styles));
+                own.meets_words(paragraph.prev_siblings(), true, styles)
+                    || own.meets_words(paragraph.next_siblings(), false, styles)
+            }
         });
     }
     let is_behind = is_in_margin(paragraph);
@@ -104,8 +113,12 @@ pub fn is_covering_frame<'a, 'i>(paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i
     styles.paints(paragraph).iter().any(|it| !is_behind || it.is_dark()) || (!is_behind && has_picture())
 }
 
+fn is_block(node: Node) -> bool {
+    ["p", "tbl", "sdt"].contains(&name(node))
+}
+
 /// Neighbours with the same place share a frame.
-#[derive(PartialEq)]
+#[derive(Clone)]
 struct Place<'a> {
     /// These are each across the page, and down it.
     anchors: [Option<&'a str>; 2],
@@ -113,6 +126,9 @@ struct Place<'a> {
     alignments: [Option<&'a str>; 2],
     /// Its start and length in points.
     spans: [[f32; 2]; 2],
+    /// Whether that length grows with its text, and what the text that has been measured takes.
+    grows: [bool; 2],
+    text: [f32; 2],
 }
 
 impl<'a> Place<'a> {
@@ -125,7 +141,33 @@ impl<'a> Place<'a> {
             anchors: ["hAnchor", "vAnchor"].map(|it| attribute(frame, it)),
             alignments: ["xAlign", "yAlign"].map(|it| attribute(frame, it)),
             spans: [[start("x"), length("w", 36.0)], [start("y"), length("h", 12.0)]],
+            grows: [length("w", 0.0) == 0.0, attribute(frame, "hRule") != Some("exact")],
+            text: [0.0; 2],
         })
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        (self.anchors, self.alignments, self.spans) == (other.anchors, other.alignments, other.spans)
+    }
+
+    /// Whether a neighbour does not end this frame.
+    fn has<'i>(&self, block: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> bool {
+        !is_block(block) || Self::of(block, styles).is_some_and(|it| it.is_same(self))
+    }
+
+    /// The same, with one more paragraph's text.
+    fn with<'i>(self, paragraph: Node<'a, 'i>, styles: &Styles<'a, 'i>) -> Self {
+        let width = if self.grows[0] { TEXT_POINTS } else { self.spans[0][1] };
+        let text = [
+            self.text[0].max(natural_width(paragraph, styles)),
+            self.text[1] + height(paragraph, styles, width),
+        ];
+        Self { text, ..self }
+    }
+
+    fn span(&self, side: usize) -> [f32; 2] {
+        let [start, length] = self.spans[side];
+        [start, if self.grows[side] { length.max(self.text[side]) } else { length }]
     }
 
     /// Whether it may lie on a frame with words, among its paragraph and those that stand before or after that on its page.
@@ -139,8 +181,11 @@ impl<'a> Place<'a> {
         'i: 'a,
     {
         let (mut is_own, mut between) = (true, 0.0);
-        for block in blocks.filter(|it| ["p", "tbl", "sdt"].contains(&name(*it))) {
-            let Some(other) = Self::of(block, styles) else {
+        // The frame that is being passed, and whether it has words so far.
+        let mut last = None::<(Self, bool)>;
+        for block in blocks.filter(|it| is_block(*it)) {
+            let (place, earlier) = (Self::of(block, styles), last.take());
+            let Some(other) = place else {
                 (is_own, between) = (false, between + least_height(block, styles));
                 let ends_page = |it: Node| name(it) == "br" && attribute(it, "type") == Some("page");
                 if between > PAGE_POINTS || block.descendants().any(ends_page) {
@@ -148,11 +193,18 @@ impl<'a> Place<'a> {
                 }
                 continue;
             };
-            is_own &= other == *self;
+            is_own &= other.is_same(self);
+            if is_own {
+                continue;
+            }
+            let (other, has_words) = earlier.filter(|it| it.0.is_same(&other)).unwrap_or((other, false));
+            let (other, has_words) =
+                (other.with(block, styles), has_words || block.descendants().any(|it| name(it) == "t"));
             let (upper, lower) = if is_before { (&other, self) } else { (self, &other) };
-            if !is_own && block.descendants().any(|it| name(it) == "t") && upper.may_meet(lower, between) {
+            if has_words && upper.may_meet(lower, between) {
                 return true;
             }
+            last = Some((other, has_words));
         }
         false
     }
@@ -160,7 +212,7 @@ impl<'a> Place<'a> {
     /// Only frames that are measured from the same edge can be told to be apart. The text `between` them has at least that height.
     fn may_meet(&self, later: &Self, between: f32) -> bool {
         let is_apart = |side: usize| {
-            let ([start, length], [other_start, other_length]) = (self.spans[side], later.spans[side]);
+            let ([start, length], [other_start, other_length]) = (self.span(side), later.span(side));
             match (self.alignments[side], later.alignments[side]) {
                 _ if self.anchors[side] != later.anchors[side] => false,
                 // Each hangs from the next paragraph that has no frame.

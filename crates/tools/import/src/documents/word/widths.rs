@@ -65,10 +65,13 @@ impl Widths {
     pub fn of_letter(self, letter: char) -> f32 {
         let like = match letter {
             ' '..='~' => letter,
-            '—' | '…' | FIRST_SQUARE.. => return 1.0,
+            '—' | '…' | '\u{2003}' | FIRST_SQUARE.. => return 1.0,
+            '‘' | '’' => ',',
+            '“' | '”' => '"',
             _ if letter.is_uppercase() => 'N',
-            _ if letter.is_alphanumeric() => 'n',
-            _ => ' ',
+            _ if letter.is_whitespace() && letter != '\u{2002}' => ' ',
+            '\u{ad}' | '\u{300}'..='\u{36f}' | '\u{200b}'..='\u{200f}' => return 0.0,
+            _ => 'n',
         };
         self.scale * f32::from(self.letters[like as usize - ' ' as usize]) / 100.0
     }
