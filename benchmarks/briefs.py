@@ -129,14 +129,14 @@ def post(url: str, route: str, body: Json) -> Json:
 
 
 def finding(answer: Json, start: int, end: int) -> tuple[Json, Json]:
-    """The citation and the quotation that have the middle of these code points, or blanks."""
+    """The citation and the quotation that have these code points but for inner marks, or blanks."""
     pairs = [
         (citation, quotation)
         for citation in answer["citations"]
         for quotation in filter(None, [citation["quotation"], *citation.get("other_quotations", [])])
-        if quotation["start"] <= (start + end) // 2 < quotation["end"]
+        if quotation["start"] <= start + 3 and end - 3 <= quotation["end"]
     ]
-    # One that runs over a page's foot has the places of the footnotes' own within it.
+    # One in a footnote lies within the place of one that runs over that page's foot.
     return min(pairs, key=lambda it: it[1]["end"] - it[1]["start"], default=({}, {}))
 
 
@@ -270,8 +270,8 @@ class Trial:
         answer = self.check(draft)
         for (it, (way, words)), place in zip(ways, places, strict=True):
             quotation = finding(answer, *place)[1]
-            is_found = quotation.get("status") == "found" and not listed(answer, place[0], place[0] + 2)
-            if is_found and plainly(words) == plainly(quotation["source"]["text"]):
+            is_found = quotation.get("status") == "found"
+            if is_found and any(plainly(words) in plainly(self.reports.by_id[id].text) for id in it.ids):
                 self.note("changed quotations that the case has too", True, words, text[it.start : it.end])
                 continue
             self.note("changed quotations found", is_found, way, words, text[it.start : it.end], quotation)

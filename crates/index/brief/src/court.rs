@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-/// Each has its name, its abbreviation in citations, and its postal code. One that ends in another's name stands before that.
+/// Each has its name, its abbreviation in citations, and its postal code.
 const STATES: &str = "west virginia,wva,wv;district of columbia,dc,dc;alabama,ala,al;alaska,alaska,ak;arizona,ariz,az;\
     arkansas,ark,ar;california,cal,ca;colorado,colo,co;connecticut,conn,ct;delaware,del,de;florida,fla,fl;georgia,ga,ga;\
     hawaii,haw,hi;idaho,idaho,id;illinois,ill,il;indiana,ind,in;iowa,iowa,ia;kansas,kan,ks;kentucky,ky,ky;louisiana,la,la;\
@@ -18,7 +18,8 @@ const STATES: &str = "west virginia,wva,wv;district of columbia,dc,dc;alabama,al
 const CIRCUITS: &str = "first second third fourth fifth sixth seventh eighth ninth tenth eleventh";
 const DISTRICTS: [&str; 6] = ["northern", "southern", "eastern", "western", "middle", "central"];
 /// The words that tell a state's court, and how citations abbreviate it after the state. The first that fits counts.
-const STATE_COURTS: [(&str, &[&str]); 9] = [
+const STATE_COURTS: [(&str, &[&str]); 10] = [
+    ("special appeals", &["ctspecapp", "app"]),
     ("criminal appeals", &["crimapp", "ctcrimapp"]),
     ("civil appeals", &["civapp", "ctcivapp"]),
     ("appellate division", &["appdiv", "superctappdiv"]),
@@ -28,6 +29,14 @@ const STATE_COURTS: [(&str, &[&str]); 9] = [
     ("chancery", &["ch"]),
     ("superior", &["super", "superct"]),
     ("commonwealth court", &["commw", "commwct"]),
+];
+/// The same for the federal courts that have no circuit or district.
+const NATIONAL_COURTS: [(&str, &[&str]); 5] = [
+    ("court of federal claims", &["fedcl"]),
+    ("court of claims", &["ctcl"]),
+    ("court of international trade", &["ctintltrade"]),
+    ("tax court", &["tc"]),
+    ("veterans claims", &["vetapp"]),
 ];
 const SUPREME: &str = "scotus";
 /// A filing names its court within so many bytes, on lines that are no longer than the second.
@@ -102,8 +111,16 @@ fn name_in(text: &str) -> Option<String> {
     let head = &text[..text.floor_char_boundary(HEAD_BYTES)];
     let head = &head[..BELOW.find(head).map_or(head.len(), |it| it.start())];
     let lines = head.lines().map(|it| it.trim().to_lowercase()).filter(|it| !it.is_empty());
-    let mut lines = lines.take_while(|it| it.len() <= LINE_BYTES).skip_while(|it| !it.contains("court"));
-    let first = lines.next().filter(|it| !it.contains(" v. "))?;
+    // A court may be a party, as in `Doe v. Superior Court`.
+    let mut is_party = false;
+    let is_other = |line: &String| {
+        let has = |word| line.split(|it: char| !it.is_alphabetic()).any(|it| it == word);
+        let follows_versus =
+            std::mem::replace(&mut is_party, line.trim_end_matches('.').rsplit(' ').next() == Some("v"));
+        follows_versus || has("v") || !has("court")
+    };
+    let mut lines = lines.take_while(|it| it.len() <= LINE_BYTES).skip_while(is_other);
+    let first = lines.next()?;
     let goes_on = |line: &String| {
         ["for ", "of ", "district of ", "state of "].iter().any(|it| line.starts_with(it))
             || [" circuit", " district of ", "appellate division"].iter().any(|it| line.contains(it))
@@ -117,7 +134,12 @@ fn short_forms(name: &str) -> Vec<String> {
     let words = Vec::from_iter(name.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()));
     let name = format!(" {} ", words.join(" "));
     let has = |words: &str| name.contains(&format!(" {words}"));
-    let state = states().find(|it| has(&format!("{} ", it[0])));
+    // A county or a city may follow, as in `Missouri Court of Appeals, Kansas City District`.
+    let state =
+        states().filter_map(|it| Some((name.find(&format!(" {} ", it[0]))?, it))).min().map(|it| it.1);
+    if let Some((_, forms)) = NATIONAL_COURTS.iter().find(|it| state.is_none() && has(it.0)) {
+        return forms.iter().map(|&it| it.into()).collect();
+    }
     let is_federal = has("united states") || has("u s ");
     if has("appeals") && has("circuit") && (is_federal || state.is_none()) {
         let numbered = (1..).zip(CIRCUITS.split(' ')).map(|(number, word)| (word, number.to_string()));
@@ -140,7 +162,7 @@ fn short_forms(name: &str) -> Vec<String> {
             let endings = match STATE_COURTS.iter().find(|it| has(it.0)) {
                 // New York's Supreme Court is a trial court, and these courts of appeals are the highest.
                 Some(("supreme", _)) if abbreviation == "ny" => &["supct"],
-                Some(("appeal", _)) if ["ny", "md", "dc"].contains(&abbreviation) && !has("special") => &[""],
+                Some(("appeal", _)) if ["ny", "md", "dc"].contains(&abbreviation) => &[""],
                 found => found.map_or(&[][..], |it| it.1),
             };
             endings.iter().map(|it| format!("{abbreviation}{it}")).collect()
@@ -179,11 +201,27 @@ mod tests {
                 "Texas Court of Criminal Appeals",
             ),
             (
-                ["Cal. Ct. App.", "Ct. App."],
+                ["Cal. Ct. App.", "Cal. App."],
                 "Court of Appeal of California, Second District",
                 "California Court of Appeal",
             ),
             (["Va.", "Va"], "Supreme Court of Virginia", "va"),
+            (
+                ["Kan. Ct. App.", "Kan. App."],
+                "Ann COURTNEY v. ROE\n\nCourt of Appeals of Kansas",
+                "Kansas Court of Appeals",
+            ),
+            (
+                ["Mo. Ct. App.", "Mo. App."],
+                "Missouri Court of Appeals, Kansas City District",
+                "Missouri Court of Appeals",
+            ),
+            (
+                ["4th Cir.", "CA4"],
+                "DOE\nv.\nSUPREME COURT OF VIRGINIA\nNo. 7\nU.S. Court of Appeals, Fourth Circuit",
+                "ca4",
+            ),
+            (["Fed. Cl.", "Fed.Cl."], "DOE v. TAX COURT\nUnited States Court of Federal Claims", "Fed. Cl."),
             (["W. Va.", "W.Va."], "Supreme Court of Appeals of West Virginia", "wva"),
             (["N.Y.", "NY"], "Court of Appeals of New York", "ny"),
             (["U.S.", "US"], "Supreme Court of the United States", "scotus"),
@@ -200,6 +238,7 @@ mod tests {
                 );
             }
         }
+        assert!(Court::read("Ct. App.").unwrap().is_of("Court of Appeal of California", &[]));
         for date in ["", "May 1, ", "Dec. Term ", "en banc, "] {
             assert_eq!(Court::read(date), None, "{date}");
         }

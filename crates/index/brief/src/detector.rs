@@ -121,9 +121,9 @@ static SPOKEN_NAME: LazyLock<Regex> = LazyLock::new(|| {
         r"(?:held|ruled|said|wrote|explained|concluded|reasoned|decided|recognized|rejected)(?-u:\b)",
     ))
 });
-/// These tell which court, and not which case.
+/// These tell which court, or under which Chief Justice, and not which case.
 const KINDS_OF_COURTS: &str = "Appeals Appellate Bankruptcy Chancery Circuit Claims Commonwealth County Criminal District Family \
-    Federal High Immigration Juvenile Municipal Probate Superior Supreme Tax Trial Veterans";
+    Federal High Immigration Juvenile Municipal Probate Superior Supreme Tax Trial Veterans Burger Rehnquist Roberts Warren";
 /// What stands before a citation that is a sentence or a clause of its own.
 static CITING: LazyLock<Regex> = LazyLock::new(|| {
     pattern(

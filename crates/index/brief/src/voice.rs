@@ -17,9 +17,34 @@ static REMARK: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// It says that the opinion is one judge's, and not which kind that is.
 static UNNAMED_KIND: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?i)(?:opinion|statement) of [^()]{0,60}J\.|separate(?:ly| opinion)|plurality|syllabus")
+    pattern(r"(?i)(?:opinion|statement) of [^()]{0,60}J\.|writing separately|separate opinion")
 });
-static JUDGE: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(?:\p{L}['’])?(\p{L}{3,}), (?:C\. ?)?J\."));
+/// It says that the words are the court's.
+static OWN_KIND: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"(?i)^(?:majority|plurality|per curiam|opinion of the court)"));
+/// The first name in a parenthesis. A title's words are none.
+static JUDGE: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"^(?:(?i:dissenting|concurring|dissent|concurrence|joint|separate|opinion|statement|of|by|mr\.|chief|justices?|judges?) )*",
+        r"(?:\p{L}['’])?(\p{L}{3,})",
+    ))
+});
+/// A sentence speaks of an opinion, and not of `concurrent sentences` or `dissenting shareholders`.
+static KIND: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?i)(?-u:\b)(dissent|concur)(?:(?:s|r?ed|ers?|rences?)?(?-u:\b)",
+        r"|r?ing(?:\s*(?:[^\w\s]|$)|\s+(?:opinion|justice|judge|member|colleague|view|vote|statement|(?:in|from|with|and|on)(?-u:\b))))",
+    ))
+});
+/// The court is who speaks, whatever else the sentence names.
+static SPEAKER: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(concat!(
+        r"(?:^|[,;:.] )\s*(?:[Tt]he|This) (?:\p{Lu}\w+ )?(?:Court|court|majority|panel)(?:, [^,]{1,40},)? (?:has |also |then |\w+ly )*",
+        r"(?:\w+ed|said|says|wrote|writes|found|went on)(?: that)?(?:[^\w]*$| [^\w])",
+    ))
+});
+/// What follows these in a heading names those who only join.
+static JOINING: LazyLock<Regex> = LazyLock::new(|| pattern(r"with whom|joined by|in which"));
 static HOLDING: LazyLock<Regex> = LazyLock::new(|| {
     pattern(concat!(
         r"(?-u:\b)(?:(?:[Cc]ourt|majority|panel|Circuit|[Ww]e)(?:, [^,]{1,40},)? (?:has |have |also |then |\w+ly )*",
@@ -40,8 +65,9 @@ impl Kinds {
 
     /// Those that a parenthesis or a sentence speaks of.
     fn named_in(text: &str) -> Self {
-        let text = text.replace('\u{ad}', "").to_lowercase();
-        Self { dissent: text.contains("dissent"), concurrence: text.contains("concur") }
+        let text = text.replace('\u{ad}', "");
+        let has = |kind: &str| KIND.captures_iter(&text).any(|it| it[1].eq_ignore_ascii_case(kind));
+        Self { dissent: has("dissent"), concurrence: has("concur") }
     }
 
     /// Those of the opinion that has this heading, and that part if it is known.
@@ -92,12 +118,18 @@ impl Voice {
         if HOLDING.is_match(words) && !Kinds::named_in(words).meet(Kinds::EITHER) {
             voice.allowed = Kinds::NONE;
         }
+        let judge = |inside: &str| {
+            let has_title = ["J.", "Justice", "JUSTICE", "Judge"].iter().any(|it| inside.contains(it));
+            JUDGE.captures(inside).filter(|_| has_title).map(|it| it[1].to_lowercase())
+        };
         for inside in parentheses.filter(|it| !it.contains('(')) {
-            if REMARK.is_match(&inside.replace('\u{ad}', "")) {
-                voice.asserted = voice.asserted.or(Kinds::named_in(inside));
-                voice.judge = JUDGE.captures(inside).map(|it| it[1].to_lowercase());
+            let inside = &inside.replace("\u{ad}\n", "").replace('\u{ad}', "").replace('\n', " ");
+            if REMARK.is_match(inside) && Kinds::named_in(inside) != Kinds::NONE {
+                (voice.asserted, voice.judge) = (voice.asserted.or(Kinds::named_in(inside)), judge(inside));
             } else if UNNAMED_KIND.is_match(inside) {
-                voice.allowed = Kinds::EITHER;
+                (voice.allowed, voice.judge) = (Kinds::EITHER, judge(inside));
+            } else if OWN_KIND.is_match(inside) {
+                voice.allowed = Kinds::NONE;
             }
         }
         voice
@@ -107,9 +139,13 @@ impl Voice {
         Self { allowed: self.allowed.or(Kinds::named_in(words)), ..self }
     }
 
-    /// Of a quotation under this citation, with the other `words` of its sentence.
-    pub(crate) fn quoting(self, words: &str) -> Self {
-        if HOLDING.is_match(words) { Self::default() } else { self.beside(words) }
+    /// Of a quotation under this citation, with the other words of its sentence.
+    pub(crate) fn quoting(self, [before, after]: [&str; 2]) -> Self {
+        match [before, after].join(" ") {
+            words if HOLDING.is_match(&words) => Self::default(),
+            _ if SPEAKER.is_match(before) => Self { allowed: Kinds::NONE, ..self },
+            words => self.beside(&words),
+        }
     }
 
     /// Whether it says that it is of a separate opinion.
@@ -119,11 +155,13 @@ impl Voice {
 
     /// Whether it may be said of the opinion with this heading, which is of that part if that is known.
     pub(crate) fn fits(&self, part: Option<Part>, heading: &str) -> bool {
-        let (kinds, is_judge) =
-            (Kinds::of(part, heading), |judge: &String| heading.to_lowercase().contains(judge));
+        let (kinds, heading) = (Kinds::of(part, heading), heading.to_lowercase().replace('\u{ad}', ""));
+        let authors = JOINING.split(&heading).next().unwrap_or_default();
+        let is_judge = |judge: &String| authors.split(|it: char| !it.is_alphabetic()).any(|it| it == judge);
+        let is_own = self.judge.as_ref().is_none_or(is_judge);
         match self.is_separate() {
-            true => self.asserted.meet(kinds) && self.judge.as_ref().is_none_or(is_judge),
-            false => kinds == Kinds::NONE || self.allowed.meet(kinds),
+            true => self.asserted.meet(kinds) && is_own,
+            false => kinds == Kinds::NONE || (self.allowed.meet(kinds) && is_own),
         }
     }
 }

@@ -443,6 +443,8 @@ fn a_lesser_word_of_a_party_is_no_name() {
         ("Zebulon", "Zebulon Quarrington v. Ohio"),
         ("Lee Harvey v. Texas", "LEE HARVEY OSWALD, ET AL. v. TEXAS"),
         ("In re Gerald", "In re Gerald Gault"),
+        ("Estate of Otto v. Ohio", "Estate of Otto Vance v. Ohio"),
+        ("Otis v. Ohio", "Otis Smith II v. Ohio"),
         ("Kirtsaeng v. John", "Kirtsaeng v. John Wiley & Sons, Inc."),
         ("Tube v. Sawyer", "Youngstown Sheet & Tube Co. v. Sawyer"),
         ("Penitentiary v. Hayden", "Otis Smith, Warden, Maryland Penitentiary v. Hayden"),
@@ -452,6 +454,7 @@ fn a_lesser_word_of_a_party_is_no_name() {
     for (name, title) in [
         ("Smith v. Jones", "John Smith, Warden v. Mary Jones No. A-625"),
         ("Thomas v. Henry", "Clarence Thomas v. Patrick Henry, Jr."),
+        ("Smith v. Ohio", "Otis R. Smith III v. Ohio"),
         ("Kirtsaeng v. Wiley", "Kirtsaeng v. John Wiley & Sons, Inc."),
         ("Youngstown v. Sawyer", "Youngstown Sheet & Tube Co. v. Sawyer"),
         ("Monaco v. Mississippi", "Principality of Monaco v. Mississippi"),
@@ -469,7 +472,7 @@ fn words_and_pages_of_a_separate_opinion_must_be_cited_as_such() {
     let text = "512 U.S. 100 (1994)\n\nJUSTICE LYNCH delivered the opinion of the Court.\n\n*101 The rule binds all. *102 So.\n\n\
         JUSTICE ROE, concurring.\n\nIt is a close case. *103 So it is. *104 So.\n\n\
         JUSTICE DOE, concurring in part and dissenting in part.\n\nHalf of it is wrong. *105 So.\n\n\
-        JUSTICE STAHL, dissenting.\n\nNobody should escape. *106 I dissent. *107 So.";
+        JUSTICE STAHL, with whom JUSTICE ODELL joins, dissenting.\n\nNobody should escape. *106 I dissent. *107 So.";
     let is_listed = |draft: &str| {
         let Citation { quotations, pin, voice, .. } =
             read(&draft.replace("CITE", CITE)).citations.pop().unwrap();
@@ -493,6 +496,20 @@ fn words_and_pages_of_a_separate_opinion_must_be_cited_as_such() {
         "“Nobody should escape.” CITE (Lynch, C.J., dissenting).",
         "See CITE (Roe, J., dissenting).",
         "No officer is immune. CITE, 101, 103.",
+        "Over a dissent, the Court said that “[n]obody should escape.” CITE.",
+        "The majority, unlike the dissent, wrote that “[n]obody should escape.” CITE.",
+        "CITE, 106 (Stahl, J., dissenting). The majority agreed: “Nobody should escape.” Id.",
+        "CITE, 106 (Stahl, J., dissenting). “Nobody should escape.” Id. (majority opinion).",
+        "Concurrent sentences are lawful. CITE, 103.",
+        "Dissenting shareholders have a remedy. CITE, 106.",
+        "“Nobody should escape.” CITE (plurality opinion).",
+        "“Nobody should escape.” CITE (each count is tried separately).",
+        "“Nobody should escape.” CITE (opinion of Lynch, J.).",
+        "“Nobody should escape.” CITE (dissenting opinion of Lynch, J.).",
+        "“Nobody should escape.” CITE (Justice Lynch, dissenting).",
+        "“Nobody should escape.” CITE (Lynch and Roe, JJ., dissenting).",
+        "“Nobody should escape.” CITE (Odell, J., dissenting).",
+        "“Nobody should escape.” CITE (Stah, J., dissenting).",
         "No officer is immune. CITE, 101 (Stahl, J., dissenting).",
     ] {
         assert!(is_listed(draft), "{draft}");
@@ -508,6 +525,10 @@ fn words_and_pages_of_a_separate_opinion_must_be_cited_as_such() {
         "“The rule binds all.” CITE (quoting A v. B (Roe, J., dissenting)).",
         "The Court held so. But see CITE, 106 (Stahl, J., dissenting).",
         "The rule is old. CITE, 102.",
+        "“Nobody should escape.” CITE (Stahl and Odell, JJ., dissenting).",
+        "“Nobody should escape.” CITE (dissenting opinion of Stahl, J.).",
+        "Justice Stahl, dissenting, wrote that “[n]obody should escape.” CITE.",
+        "The Court erred, and the dissenters wrote that “[n]obody should escape.” CITE.",
         "See CITE (Roe, J., concurring).",
     ] {
         assert!(!is_listed(draft), "{draft}");
@@ -515,9 +536,10 @@ fn words_and_pages_of_a_separate_opinion_must_be_cited_as_such() {
 }
 
 #[test]
-fn brackets_may_write_out_a_citation_or_a_phrase_of_the_case() {
+fn brackets_may_write_out_a_citation_and_add_no_word_from_afar() {
     let text = format!(
-        "They signed a collective bargaining agreement, and an unlawful agreement. {} Under Stahl, supra, at 20, the Texas courts \
+        "They signed an unlawful agreement with foreign workers. {} It meets at noon in the hall. \
+        It may search the car when the driver consents in writing. Under Stahl, supra, at 20, the Texas courts \
         must enforce the collective agreement within 30 days if (2) it protects the workers.",
         "So it is. ".repeat(120)
     );
@@ -528,7 +550,8 @@ fn brackets_may_write_out_a_citation_or_a_phrase_of_the_case() {
     };
     for words in [
         "Under Stahl [v. Ohio, 392 U.S. 1, 20 (1968)], the Texas courts must",
-        "must enforce the collective [bargaining] agreement within",
+        "Under Stahl [v. Ohio]",
+        "must enforce [it] within 30 days",
         "the [state] courts must enforce",
         "within 30 days if . . . it protects [them]",
     ] {
@@ -541,6 +564,12 @@ fn brackets_may_write_out_a_citation_or_a_phrase_of_the_case() {
         "must enforce the collective [unlawful] agreement within",
         "must enforce the [signed] collective agreement within",
         "the [federal] courts must enforce",
+        "it protects the [foreign] workers",
+        "enforce the collective agreement within [(90)]",
+        "the Texas courts must enforce [Smith v. Jones]",
+        "[Federal Agents (1)] must enforce the collective agreement",
+        "It meets [3] noon in the hall",
+        "It may search [it] in writing",
         "the collective agreement within . . . days",
     ] {
         assert!(!is_passed(words), "{words}");
@@ -615,6 +644,7 @@ fn a_name_may_be_shortened_but_not_changed() {
         ("Smith v. Jones", ""),
         ("Martin v. Coleman", "MARTIN v. COLE."),
         ("Martin v. College", "MARTIN v. COLE."),
+        ("Martin v. Coleman", "MARTIN v. COLE. No. 12"),
         ("Roemer v. Cole", "ROE. v. COLE"),
         ("Venn County v. Ohio", "Venn v. Ohio"),
         ("City of Erie v. Ohio", "Erie County v. Ohio"),

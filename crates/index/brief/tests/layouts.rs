@@ -205,6 +205,7 @@ fn a_writers_own_lists_dates_and_labels_are_not_listed() {
         "\n\n        ARGUMENT AND AUTHORITIES\n\nThe witness said: He never came.",
         " See the Clean Air Act (1970). See the letter to Smith (Jan. 2019). He came in March, 1990. See Exhibit 4. See Complaint, 12.",
         " The Harlow Court held so, and the Texas court said no. In March, the District Court ruled. The Tax Court held so.",
+        " The Warren Court held otherwise.",
         " Harlow, 45, was at home. He reached Boston at 5. They paid Harlow 905 dollars.",
     ] {
         assert!(!is_seen(rest), "{rest}");

@@ -217,7 +217,7 @@ impl Account<'_> {
             || remarks_after(mentions[last].bytes.end, mentions[last].tail_end);
         let pattern = Pattern::new(&prose.wrapped(bytes.clone()), omits_citations);
         let voice = self.read[source.mention].citation().map(|it| it.voice.clone()).unwrap_or_default();
-        let voice = voice.quoting(&self.outline.words_beside(marked).join(" "));
+        let voice = voice.quoting(self.outline.words_beside(marked));
         let quotation =
             Arc::new(Quotation { place: prose.place(&bytes), is_sure: source.is_sure, pattern, voice });
         for read in &mut self.read[source.mention..=last] {

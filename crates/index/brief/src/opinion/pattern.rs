@@ -33,8 +33,6 @@ pub struct Joint {
     pub gives_a_name: bool,
     /// Its brackets have nothing but a citation, or part of one.
     pub is_reference: bool,
-    /// The opinion has those words elsewhere, beside the same word of the quotation.
-    pub is_own_phrase: bool,
     /// A citation may have been left out here.
     pub may_omit_citation: bool,
 }
@@ -69,10 +67,10 @@ fn ellipsis(text: &str) -> Option<usize> {
     (run.matches(sign).count() >= 3).then_some(run.len())
 }
 
-/// As `v. Ohio, 392 U.S. 1`, `28 U.S.C.`, `(1976)`, `Section` and `(2)` are.
+/// As `v. Ohio, 392 U.S. 1`, `Terry v.`, `28 U.S.C.`, `(1976)`, `Section` and `(2)` are.
 fn is_part_of_citation(text: &str) -> bool {
     static SIGN: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(?:^| )v\.(?: |$)|[0-9] [A-Z]\w{0,4}\.|\([0-9]{1,4}\)[.,]?$|^Section$")
+        Regex::new(r"^v\.(?: |$)| v\.$|^(?:, )?[0-9]+ [A-Z]\w{0,2}\.|^\([0-9]{1,4}\)[.,]?$|^Section$")
             .expect("the pattern is valid")
     });
     let is_own = |word: &str| {

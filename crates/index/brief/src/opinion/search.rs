@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use memchr::memmem::{Finder, find_iter};
+use memchr::memmem::Finder;
 use tidemark_text::citations_in;
 
 use super::{
@@ -308,7 +308,9 @@ impl Search<'_> {
         }
         let is_cited = words.first().is_some_and(|it| is_short_form(it))
             && words.iter().all(|it| is_short_form(it) || is_number(it));
-        let is_first_page = words == [b"at"] && joint.given.iter().all(|it| is_number(it));
+        let is_first_page = words == [b"at"]
+            && self.between(hidden.start, hidden.start).contains('.')
+            && joint.given.iter().all(|it| is_number(it));
         is_first_page || (joint.is_reference && (words.is_empty() || is_cited))
     }
 
@@ -366,8 +368,7 @@ impl Search<'_> {
 
     fn may_replace(&self, joint: &Joint, given: &[&[u8]], hidden: Range<usize>) -> bool {
         let earliest = self.letters.edge_before(hidden.start.saturating_sub(RECALLED_LETTERS));
-        let own = given.iter().copied().filter(|_| joint.is_own_phrase);
-        let earlier = Vec::from_iter(self.letters.words(earliest..hidden.start).chain(own));
+        let earlier = Vec::from_iter(self.letters.words(earliest..hidden.start));
         may_stand_for(given, joint.gives_a_name, &self.written_words(hidden), &earlier)
     }
 
@@ -388,45 +389,10 @@ impl Search<'_> {
         if self.rigour != Rigour::Harmless || Self::reach_at_an_end(joint) == 0 {
             return true;
         }
-        // Where the sentence ends too, the brackets replace nothing.
-        let only_adds = joint.is_reference || (joint.is_own_phrase && near(1).is_empty());
+        // Brackets replace nothing if they complete a case's name, or if the sentence ends too.
+        let only_adds = joint.is_reference && (joint.given.contains(&b"v".into()) || near(1).is_empty());
         self.negations(near(Self::reach_at_an_end(joint))) <= joint.negations
             && (joint.given.is_empty() || only_adds || self.may_replace_some(joint, near))
-    }
-
-    /// The joints, each with whether its words complete a phrase of the opinion, as those of `the right [to vote]` may.
-    fn with_own_phrases(
-        &self,
-        Runs { runs, joints }: &Runs,
-        budget: &mut Budget,
-    ) -> Result<Vec<Joint>, TooHard> {
-        let mut joints = joints.clone();
-        for (place, joint) in joints.iter_mut().enumerate().filter(|_| self.rigour == Rigour::Harmless) {
-            let may_deny = |word: &Vec<u8>| {
-                NEGATING_PREFIXES.iter().any(|it| word.len() > it.len() + 3 && word.starts_with(it))
-            };
-            if joint.given.is_empty() || joint.given.iter().any(may_deny) {
-                continue;
-            }
-            let before = runs[..place]
-                .last()
-                .and_then(|run| run.words(run.edge_before(run.len() - 1)..run.len()).next());
-            let after = runs.get(place).and_then(|run| run.words(0..run.len()).next());
-            let given = joint.given.concat();
-            let before = before.filter(|it| !is_filler(it)).map(|word| [word, &given].concat());
-            let after = after.filter(|it| !is_filler(it)).map(|word| [&given, word].concat());
-            for phrase in before.into_iter().chain(after) {
-                budget.spend(self.letters.len() / 8)?;
-                let is_whole = |at: usize| {
-                    self.letters.is_edge(at)
-                        && self.letters.is_edge(at + phrase.len())
-                        && !(at + 1..at + phrase.len())
-                            .any(|at| self.letters.is_edge(at) && self.begins_clause(at))
-                };
-                joint.is_own_phrase |= find_iter(&self.letters.bytes, &phrase).take(16).any(is_whole);
-            }
-        }
-        Ok(joints)
     }
 
     /// How many words a joint at either end of a quotation stands for.
@@ -462,8 +428,11 @@ impl Search<'_> {
     }
 
     /// The letters of each match, in the order of their ends.
-    pub fn all(&self, written: &Runs, budget: &mut Budget) -> Result<Vec<Range<usize>>, TooHard> {
-        let (runs, joints) = (&written.runs, &self.with_own_phrases(written, budget)?);
+    pub fn all(
+        &self,
+        Runs { runs, joints }: &Runs,
+        budget: &mut Budget,
+    ) -> Result<Vec<Range<usize>>, TooHard> {
         let Some(first) = runs.first() else { return Ok(Vec::new()) };
         let mut found = Vec::new();
         for at in self.places((first, &Finder::new(&first.bytes)), 0..self.letters.len(), budget)? {

@@ -21,7 +21,7 @@ const DETERMINERS: &str = "a an her his its my one our said such that the their 
 const STAND_INS: &str = "appellant appellants appellee appellees he her here herself him himself his i it its itself me my one our \
     petitioner petitioners respondent respondents she so such that their them themselves there these they this those us we what \
     which who whom whose you your";
-/// These say nothing of their own, so they may stand for any words.
+/// These say nothing of their own, so they may stand for a noun with its article and an adjective.
 const PRONOUNS: &str = "he her him his it its she their them they";
 /// A writer adds, drops and swaps these to fit a sentence to a new one.
 const LIGHT: &str = "a also am an are be been being did do does had has have however is said supra the then therefore thus was were \
@@ -136,8 +136,9 @@ pub fn may_stand_for(
         }
         (_, []) => added.iter().all(|own| earlier.iter().any(|it| is_same_word(it, own))),
         _ if matches!(given, [only] if is_one_of!(*only, PRONOUNS)) => {
-            hidden.first().is_some_and(|it| is_determiner(it.0))
-                && !hidden.iter().any(|it| is_light(it.0) && !is_determiner(it.0))
+            matches!(hidden, [first, rest @ ..] if is_determiner(first.0)
+                && rest.len() <= 2
+                && !rest.iter().any(|it| is_filler(it.0)))
         }
         ([only], _)
             if without_possessive(only) == b"state"

@@ -79,6 +79,7 @@ fn is_first_name(word: &PartyWord) -> bool {
 impl Member {
     fn of(words: &[Spoken<'_>], is_company: bool) -> Self {
         let mut own = Party::of(&Vec::from_iter(words.iter().map(|word| &*word.text))).words;
+        own.pop_if(|word| ["ii", "iii", "iv"].contains(&&*word.spellings[0]));
         let is_initial = |word: &PartyWord| word.spellings[0].len() <= 2;
         let is_person = !is_company
             && !words.iter().skip(1).any(|word| ["of", "for", "to", "the"].contains(&&*word.text))
@@ -139,8 +140,9 @@ impl Side {
 
     /// The dot that ends a title's party may be a full stop, so `MARTIN v. COLE.` bears out no `Coleman`.
     fn end_with_stop(&mut self) {
+        let before_docket = self.written.iter().take_while(|it| !["no", "nos"].contains(&it.as_str()));
         let last =
-            self.written.last().filter(|it| it.len() >= LEAST_LETTERS_OF_A_SHORT_NAME && !it.contains(' '));
+            before_docket.last().filter(|it| it.len() >= LEAST_LETTERS_OF_A_SHORT_NAME && !it.contains(' '));
         self.abbreviated.retain(|it| Some(it) != last);
         self.shortened_names.retain(|it| Some(it) != last);
     }
@@ -223,7 +225,8 @@ impl Side {
             let mut all = title.members.iter().flat_map(|it| &it.forenames);
             is_first_name(own) || all.any(|it| it.spellings[0] == own.spellings[0])
         };
-        let tells_a_body = (is_short || words.len() > 1) && !words.iter().all(|it| is_forename(it));
+        let is_telling = |own: &PartyWord| !is_forename(own) && !PARTY_LEADS.contains(&&*own.spellings[0]);
+        let tells_a_body = (is_short || words.len() > 1) && words.iter().any(|it| is_telling(it));
         title.members.first().is_some_and(|it| !it.heads.is_empty())
             && !tells_a_body
             && self.letters != title.letters
