@@ -15,7 +15,7 @@ use super::{
     brute_force::{Candidate, Job, Truth, dot},
     history::{History, View},
     reading::{Meaning, Reading, Terms},
-    ties::{self, DENSE_ROUNDING, Scored, TOKEN_ROUNDING},
+    ties::{self, Candidacy, Contender, DENSE_ROUNDING, Scored, TOKEN_ROUNDING},
 };
 use crate::{
     ledger::LEDGER_ID,
@@ -312,27 +312,26 @@ impl Judge<'_> {
         ranking.sort_by(|a, b| b.0.total_cmp(&a.0).then_with(|| key(a.1).cmp(&key(b.1))));
         let best = &ranking[..ranking.len().min(PAGE)];
         let hits = self.rescore(&pages[0].hits, Index::Token, Self::token_score);
-        let found = ties::found(best, &hits, |hit, missed| self.stands_in(hit, missed, &united));
+        let rounding = TOKEN_ROUNDING * self.query_vectors() as f64;
+        let stands_in = |hit, missed| self.contender(hit).may_displace(self.contender(missed), rounding);
+        let found = ties::found(best, &hits, stands_in);
         let missed = Vec::from_iter(best.iter().copied().filter(|(_, document)| !found.contains(document)));
         self.explain_misses(&missed, &ranking, &documents(&pages[0].hits));
         Quality { top_ten_overlap: Share { found: found.len(), of: best.len() }, ..Default::default() }
     }
 
-    /// Whether rounding alone can have put `hit` on the page in place of `missed`.
-    ///
-    /// It can change the order of close token scores, and which documents are the last dense candidates. It can't
-    /// change the order of equal token scores, which is by key.
-    fn stands_in(&self, hit: Scored, missed: Scored, candidates: &BTreeSet<u64>) -> bool {
-        let is_at_cut = |(_, document): Scored| {
-            let score = self.dense_score(Version { document, revision: self.held(Index::Dense, document) });
-            self.truth
-                .dense
-                .get(CANDIDATES - 1)
-                .is_some_and(|last| (score - last.score).abs() <= DENSE_ROUNDING)
+    fn contender(&self, (score, document): Scored) -> Contender {
+        let Truth { keyword, dense, .. } = self.truth;
+        let is_in = |list: &[Candidate]| list.iter().any(|it| it.document == document);
+        let own = self.dense_score(Version { document, revision: self.held(Index::Dense, document) });
+        let is_at_cut =
+            dense.get(CANDIDATES - 1).is_some_and(|last| (own - last.score).abs() <= DENSE_ROUNDING);
+        let candidacy = match (is_in(keyword), is_in(dense), is_at_cut) {
+            (true, _, _) | (_, true, false) => Candidacy::Certain,
+            (false, _, true) => Candidacy::ByRounding,
+            (false, false, false) => Candidacy::Impossible,
         };
-        let gap = (hit.0 - missed.0).abs();
-        gap <= TOKEN_ROUNDING * self.query_vectors() as f64
-            && (is_at_cut(hit) || candidates.contains(&hit.1) && (gap > 0.0 || is_at_cut(missed)))
+        Contender { score, key: DocKey::of(&document_id(document)), candidacy }
     }
 
     /// Takes the exact pipeline's token scores and documents, best first: those that the page lacks, and all.
