@@ -213,8 +213,13 @@ impl Shedding {
     }
 
     /// Takes the mean of this gateway's refusals and another's. Returns its own as they were.
+    ///
+    /// A gateway that meets no queue takes no part. The other may be cut off from the replicas that have room.
     pub fn even_with(&self, theirs: &[Refusals]) -> Vec<Refusals> {
-        let State { accounts, .. } = &mut *self.0.lock();
+        let State { accounts, waits, .. } = &mut *self.0.lock();
+        if waits.shards < TELLING_QUEUE {
+            return Vec::new();
+        }
         Vec::from_iter(theirs.iter().filter_map(|theirs| {
             let account = accounts.get_mut(&theirs.stake)?;
             let own = account.refusals(theirs.stake);

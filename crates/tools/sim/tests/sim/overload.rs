@@ -145,6 +145,18 @@ fn gateways_refuse_evenly_beside_one_that_hangs() {
 }
 
 #[test]
+fn a_gateway_that_reaches_too_few_replicas_makes_no_other_refuse() {
+    block_on(async {
+        let (cluster, gateways) = cluster(3).await;
+        for shard in &cluster.with_role(Role::Shard)[1..] {
+            cluster.bed.network.cut(&gateways[0].address, shard);
+        }
+        let shares = shares_missed(&gateways, [(1.0, 0), (0.1, 0), (0.1, 0)], 1).await;
+        assert!(shares[0] > 0.5 && shares[1..] == [0.0; 2], "{shares:?}");
+    });
+}
+
+#[test]
 fn nothing_is_shed_while_one_replica_has_room() {
     block_on(async {
         let (cluster, gateways) = uneven_cluster().await;
