@@ -1,45 +1,48 @@
-# A second look at the check of briefs
+# A second look at the check, counted citations and Word's frames
 
-A model that wrote none of [the check that fails closed](a-check-that-fails-closed.md) sent about 100 false drafts and 11 sound ones to a real cluster over HTTP.
-It also gave the command 18 shapes of block in 6 layouts of PDF, and most of them as text, Markdown and Word. Python and `mcp` pass on the same answer, and only their own tests were run.
+A tester, a model that wrote none of these changes, tried about 100 false drafts, 110 sound ones, 30 counted queries and 23 Word files on release builds from before and after them.
 
 ## What held
 
-No invented volume, reporter or docket number passed, in 15 unusual reporters. No false block passed as text, Markdown or Word.
-A counted search found each of 33 awkward names by its own words, at level 8.
+- `relevance.py`, with 300 questions of each of its nine kinds on 64,069 opinions, gave the same figures on both builds.
+- The court was read rightly from the heads of all 74 real First Circuit opinions, and never as the district court below.
+- Forenames, bare forms and captions' words behaved, but for `Estate of Otto`, a `III` after a surname and a docket after a caption's stop. Those are mended.
 
-## What passed `--strict`, and is mended
+## What was found, and mended
 
-- [False quotations of a case were taken for a law's or the record's](bugs/check-takes-case-quotation-for-other-source.md).
-- [Brackets could swap any noun, and add any words](bugs/check-lets-brackets-swap-nouns.md).
-- [A middle initial bore out an invented word of a name](bugs/check-takes-initial-for-a-word.md).
-- [Three kinds of block in PDF files were not seen](bugs/check-misses-blocks-in-pdf.md).
+- [Brackets could add a word from anywhere in the case](bugs/check-passes-words-from-afar.md), which the earlier build had listed.
+- [A dissent passed for the court's words, and a court for another state's](bugs/check-takes-any-word-for-a-dissent.md).
+- [Word text was stored from under a frame that had grown](bugs/word-frame-grows-under-a-bar.md).
+- Another tester found that [a count dropped a true citation](bugs/count-drops-volume-taken-for-call.md).
 
-| On 5,901 long opinions since 1970, `--quarter 2 --seed 90` | Before | After |
-| --- | --- | --- |
-| True quotations found, of 608 | 90.6% | 87.8% |
-| Those with brackets, of 142 | 82.4% | 73.9% |
-| Full citations found, of 1,643 | 98.2% | 97.9% |
-| Real citations called faulty, of about 4,090 | 0.78% | 0.85% |
+## What the test for page marks costs
 
-So `benchmarks/briefs.py` now misses its aim of 90% on this sample. Nearly all of 56 listed quotations that were read do replace or add a word, as `[Washington's]` for `Georgia's` does.
+Milliseconds of CPU for a search, over all nodes, on a busy machine. Small is about 40 filings, and large is 64,069.
 
-## Still open
+| | Small, before | Small, with the test | Large, before | Large, with the test |
+| --- | --- | --- | --- | --- |
+| A counted citation | 7 | 15 | 10 | 74 |
+| `cites` | 5 | 10 | 12 | 46 |
+| 30 citations joined by `OR` | 12 | 47 | 175 | 684 |
 
-Each has a test that is expected to fail.
-
-- The command of 0.6.0 fails only on faults, so it passes a name that the new gateway lists as doubtful.
-- An `Id.` that the writer means for a case, after a cite of the record, gives its quotation to the record.
-- A lesser word of a party passes for its name: `John v. Mary` for `John Smith v. Mary Jones`.
-- Counted, `Citizens to Preserve Overton Park v. Volpe` also matches `citizens` alone. A few names in lower case do likewise. `Exceptions to Miranda v. Arizona` has the same shape, and does have a subject.
+A counted `Smith v. United States` went from 1.2 s to 4-5 s, which is past the default deadline. Much of that was reading 999 lists in every matching filing.
+A second way in the guard did not help by itself, since a nested condition loaded all its lists at once. Reading each part only where it is needed halved the first two rows on a debug build.
+Each citation still carries its own 999 spellings, and each query opens 999 lists in every segment. A mark of its own in the index would end that, but it changes the stored words.
 
 ## The changed tests
 
-- `an_id_after_another_authority_is_no_case` now pins each kind, and follows the contract. `…at_the_foot_of_its_page` is stricter.
-- `a_slip_of_one_letter…` demands a listing where it demanded a find. That follows from failing closed.
-- The cluster's test reads the last listing, since pages and years are now listed before it. It is as strict. Python's test only gained a date and assertions.
+| Test | Verdict |
+| --- | --- |
+| `benchmarks/briefs.py`, its exit code by verbatim quotations | Fair, and about 0.4 points too kind. Of the 88 misses that it left out of one sample, about 10 looked like the scan's slips, and so were true quotations. It still fails for 1965-84 |
+| The same, taking the innermost quotation and excusing a changed one that is listed | Easier than before: an inner quotation could pass for the outer one. Now the finding must cover the whole, a listing excuses nothing, and the script itself looks for changed words in the case |
+| The same, leaving out doubtful names, `part` listings and interrupted quotations | Sound. The first two have lines of their own. Changing the third only changed the page between its halves |
+| `the_folders_above_a_file_change_nothing` | It lost a case that is now refused on purpose, and another test asserts that |
+| The two of dissents in the cluster's `briefs.rs`, and the two of the console | As strict. Their old sound drafts quoted a dissent as the court |
+| The two of `Id.`, and those of `meanings.rs` | Stricter, but that `a_page_mark_is_no_volume` covers only counts. The ranked search has an expected failure of its own |
 
 ## Leads
 
-A block that fills two pages in a row, files from a real word processor, and counted names at level 7 were not tried.
-A quotation that is cited straight to a statute is not tested, even if a case follows in the same string.
+- A judge or a court that only the sentence names is not tested, nor is `(Stahl, J.)` after the court's words.
+- These sound forms are listed: `Restatement (Second) of Torts (1965)` with no section, `Acme Corp. (2015)`, `Declaration of Ann Harlow ¶ 3` where Harlow is a party, `(Ninth Cir.)` and `(1st Dep't)`.
+- From reading: a count may drop `410 U.S. 113, *93 S. Ct. 705*`, where Markdown's star follows a number.
+- Not tried: PDF lists, far folders, and clusters at level 7.

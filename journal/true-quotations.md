@@ -22,6 +22,8 @@ A model read the differences of all 151 that were not found, and of 252 that wer
 
 So the aim is met for opinions since 1985, and just missed for 1965-84. **Most of that gain is from the measure, and not from the check.**
 
+A tester then [got false quotations through](bugs/check-passes-words-from-afar.md) three of the kept rules, and the one for phrases was taken out. The two samples now give 88.3% and 85.3%, or 91.5% and 89.4% by the second line.
+
 ## The changed quotations
 
 None of the 5 was a false quotation that passed. In three, the benchmark had changed a page's footnotes in the middle of a quotation, or had looked at the quotation around it. In two, the case has the changed words too.

@@ -8,6 +8,6 @@
 
 **Fix.** The last word of a title's party abbreviates nothing, unless the table of spellings has it.
 
-**Test.** Three cases in `a_name_may_be_shortened_but_not_changed`. The first was found on a cluster without the fix.
+**Test.** Three cases in `a_name_may_be_shortened_but_not_changed`. The first was found on a cluster without the fix. So was the third, while the second was listed.
 
 **Cost.** A draft that spells out an unusual abbreviation at the end of a title has its name in doubt.

@@ -8,6 +8,6 @@
 
 **Fix.** From level 8 on, a count, a list and `cites` drop a filing that has the citation only as an aside after another number. The stored words are unchanged. Refusing every aside as a volume would cost nothing, but the index also lists the true volume of Markdown's `*Roe v. Wade, *410 U.S. 113` as one. So the query asks for the number before it, as any of 999 words.
 
-**Test.** `a_page_mark_is_no_volume` in `meanings.rs`, and `a_page_mark_is_no_volume_to_a_count_or_to_cites` in the cluster's `briefs.rs`. The first was expected to fail before the fix. Among the Supreme Court's opinions, the count for 384 U.S. 1 fell from 34 to 33.
+**Test.** `a_page_mark_is_no_volume` in `meanings.rs`, and `a_page_mark_is_no_volume_to_a_count_or_to_cites` in the cluster's `briefs.rs`. The first was expected to fail before the fix. Among the Supreme Court's opinions, the count for 384 U.S. 1 fell from 34 to 33. A cluster without the fix listed the second's page mark, both for the count and for `cites`.
 
 **Cost.** Among 64,069 opinions, a counted citation or `cites` takes about 40 ms on a debug build, as a counted name does, where the release build took 4-10 ms. A ranked search with no count is left alone, so that it costs no more, and can still list such a filing.

@@ -536,6 +536,16 @@ fn words_and_pages_of_a_separate_opinion_must_be_cited_as_such() {
 }
 
 #[test]
+#[should_panic(expected = "it passes for the dissent's")]
+fn the_courts_words_are_listed_if_only_their_sentence_gives_them_to_a_dissent() {
+    let text = "JUSTICE LYNCH delivered the opinion of the Court.\n\nThe rule binds all.\n\nJUSTICE STAHL, dissenting.\n\nNo.";
+    let citation =
+        read(&format!("The dissent said that “[t]he rule binds all.” {CITE}.")).citations.remove(0);
+    let quoted = Opinion::new(text, &[]).find(&citation.quotations[0], "", None).unwrap();
+    assert!(quoted.is_misattributed, "it passes for the dissent's");
+}
+
+#[test]
 fn brackets_may_write_out_a_citation_and_add_no_word_from_afar() {
     let text = format!(
         "They signed an unlawful agreement with foreign workers. {} It meets at noon in the hall. \

@@ -433,6 +433,14 @@ fn a_volume_that_may_call_a_footnote_is_still_one() {
 }
 
 #[test]
+#[should_panic(expected = "the page mark is counted")]
+fn a_low_page_mark_is_no_volume_though_the_text_has_its_number_elsewhere() {
+    let query =
+        Level::L8.apply(|| Query::parse("84 U.S. 1", Syntax::Legal).unwrap().with_true_volumes()).unwrap();
+    assert!(!query.matches("He was 84. See Stahl, 424 *84 U. S. 1."), "the page mark is counted");
+}
+
+#[test]
 fn a_page_mark_is_no_volume() {
     let marked = "In Stahl v. Ohio, 424 *384 U. S. 1 (1976), we upheld it";
     for text in ["384 U.S. 1", "\"384 U.S. 1\"", "384 U.S. 1 /p upheld", "privacy OR 384 U.S. 1"] {
