@@ -31,7 +31,7 @@ In the busiest it took 5.0, 7.7 and 6.2. A third run gave no figures for these c
 | Find the gaps again in the applier, when a watermark is retired | Not built. It would stall that index's writes, and a hold from before the watermarks would need another way |
 | **Drop them under a watermark, and let the next read that asks find them** | Chosen. Only a read of a commit with no watermark asks |
 
-**The price.** When an index loses its last watermark, searches that count its edits wait for one pass over the table. That took 0.42 s for a million documents after 72 s of 15,000 writes/s.
+**The price,** until the applier took over that work: see [the bug](bugs/retired-watermark-stalls-searches.md). When an index loses its last watermark, searches that count its edits wait for one pass over the table. That took 0.42 s for a million documents after 72 s of 15,000 writes/s.
 It took 2.2 s while the pass found the gaps of every retained commit, and not only of those from the read's on. It was not timed at ten million. A search that runs out of time leaves its progress to the next.
 
 **An index with no watermark keeps its gaps,** so writers that send none still pay the third row.

@@ -173,11 +173,13 @@ impl Documents {
         put: Contender<'_>,
         joining: &Joining,
     ) -> Option<Born> {
-        let mut document = self.table.lock(ordinal);
-        let before = self.gaps.before(&document);
-        let born = document.put(index, stamp, put, joining)?;
-        self.gaps.after_put(ordinal, &document, &before, index, &born);
-        Some(born)
+        self.gaps.around_put(&self.table, ordinal, || {
+            let mut document = self.table.lock(ordinal);
+            let before = self.gaps.before(&document);
+            let born = document.put(index, stamp, put, joining)?;
+            self.gaps.after_put(ordinal, &document, &before, index, &born);
+            Some(born)
+        })
     }
 }
 

@@ -33,6 +33,10 @@ impl Timeline {
         }
     }
 
+    pub fn all_have_watermarks(&self) -> bool {
+        self.recent.iter().chain(self.held.values()).all(|stamp| stamp.source_time.is_some())
+    }
+
     pub fn push(&mut self, stamp: CommitStamp) {
         self.recent.push_back(stamp);
     }

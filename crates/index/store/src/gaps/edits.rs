@@ -1,100 +1,84 @@
 //! Whether the gaps of one index's missing edits are kept.
 //!
 //! Only a read of a commit with no watermark asks for them, and keeping them takes a third of the work of applying a vector.
-//! So they are dropped while the index has a watermark and nobody asks. The next read that does ask finds them all again in
-//! the table, for the commits from its own on. An index that has no watermark keeps them, so its reads never wait for that.
+//! So they are dropped while all the index's readable commits have a watermark. The applier finds them again before it applies
+//! one that has none, so no read waits for them.
+//!
+//! A view of that commit or a later one needs earlier gaps only for the documents on which the index is behind at that moment.
+//! The table marks those. If they become many, the gaps are kept in any case, so finding them never takes long.
 
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
-
-use parking_lot::{RwLock, RwLockReadGuard};
-use tidemark_core::{Commit, CommitStamp};
-use tidemark_segment::Stopped;
-
-use crate::{
-    shared_work::SharedWork,
-    table::{Ordinal, Table},
-    view::check,
+use std::sync::atomic::{
+    AtomicU64,
+    Ordering::{Acquire, SeqCst},
+    fence,
 };
 
-/// After the last read that asked. Keeping them for so long costs more than finding them again.
-const KEPT_MS: i64 = 120_000;
-/// They are found for so many commits before a read's too, since gateways are a few apart.
-const EARLIER_COMMITS: u64 = if cfg!(test) { 0 } else { 64 };
-/// Some tens of microseconds, or a millisecond if all were edited.
-const ENTRIES_BETWEEN_CHECKS: u32 = 512;
+use tidemark_core::{Commit, Index, PerIndex};
 
+use super::{GapLog, Gaps, Lack, OpenGaps};
+use crate::table::{Document, Ordinal, Table};
+
+/// Finding the gaps of so many documents delays one commit by about a tenth of a second.
+pub const MOST_BEHIND: u64 = 1 << 16;
+
+/// Views of the index's commits from this one on have all their gaps. It is [`Commit::NEVER`] while they are dropped.
 #[derive(Default)]
-pub struct Edits {
-    /// A change to a document reads it once, under that document's lock.
-    are_dropped: AtomicBool,
-    found: SharedWork<Found>,
-    /// Reads share it. Nothing waits for them.
-    in_use: RwLock<()>,
-    were_asked_for: AtomicBool,
-    /// By the index's commits.
-    kept_until_ms: AtomicI64,
-}
+pub struct KeptFrom(AtomicU64);
 
-#[derive(Default)]
-struct Found {
-    /// Views of the index's commits from this on have all their gaps.
-    from: Commit,
-    /// The commit that a pass over the table will lower that to, and the document that it has got to.
-    pass: Option<(Commit, Ordinal)>,
-}
+impl KeptFrom {
+    #[inline]
+    pub fn get(&self) -> Commit {
+        Commit(self.0.load(Acquire))
+    }
 
-impl Edits {
     #[inline]
     pub fn are_kept(&self) -> bool {
-        !self.are_dropped.load(SeqCst)
+        self.get() != Commit::NEVER
+    }
+}
+
+impl Gaps {
+    /// Drops the gaps of the edits that an index lacks, or finds them again. Its applier calls this before the puts of commit `next`.
+    /// `are_needed` says that some commit has no watermark, of those that are readable or about to be applied.
+    pub fn follow_watermarks(&self, table: &Table, index: Index, next: Commit, are_needed: bool) {
+        let (kept_from, behind) = (&self.edits[index], &table.unusual.behind[index]);
+        let most = if kept_from.are_kept() { MOST_BEHIND / 2 } else { MOST_BEHIND };
+        let keeps = are_needed || behind.count() > most;
+        if keeps == kept_from.are_kept() {
+            return;
+        }
+        let clear = || self.behind[index].values().for_each(GapLog::clear);
+        if !keeps {
+            kept_from.0.store(Commit::NEVER.0, SeqCst);
+            return clear();
+        }
+        // A change that was under way when they were dropped may have left some.
+        clear();
+        kept_from.0.store(next.0, SeqCst);
+        fence(SeqCst);
+        behind.members().for_each(|ordinal| self.restore_edits(ordinal, &table.lock(ordinal), index));
     }
 
-    /// Takes the index's newest commit, and calls `clear` if they are dropped now.
-    pub fn follow(&self, newest: &CommitStamp, clear: impl FnOnce()) {
-        if self.were_asked_for.swap(false, SeqCst) {
-            self.kept_until_ms.store(newest.time.0 + KEPT_MS, SeqCst);
-        }
-        if self.are_kept()
-            && newest.source_time.is_some()
-            && newest.time.0 >= self.kept_until_ms.load(SeqCst)
-            && let Some(_unused) = self.in_use.try_write()
-            && let Ok(mut found) = self.found.take_turn(&|| true)
-        {
-            self.are_dropped.store(true, SeqCst);
-            *found = Found { from: Commit::NEVER, pass: None };
-            clear();
-        }
-    }
-
-    /// A view of the index's commit `at` has them all while the result lives. `restore` must add a document's, under its lock,
-    /// for the views from a commit on.
-    pub fn find(
-        &self,
-        table: &Table,
-        at: Commit,
-        stop: &dyn Fn() -> bool,
-        restore: impl Fn(Ordinal, Commit),
-    ) -> Result<RwLockReadGuard<'_, ()>, Stopped> {
-        let in_use = self.in_use.read();
-        self.were_asked_for.store(true, SeqCst);
-        let found = &mut *self.found.take_turn(stop)?;
-        self.are_dropped.store(false, SeqCst);
-        while at < found.from {
-            let wanted = Commit(at.0.saturating_sub(EARLIER_COMMITS));
-            let (from, next) = found.pass.get_or_insert((wanted, Ordinal(0)));
-            while next.0 < table.length() {
-                // Taking the entry's lock waits for a change that began while they were dropped.
-                table.key(*next);
-                if table.unusual.revised.contains(*next) {
-                    restore(*next, *from);
-                }
-                next.0 += 1;
-                if next.0.is_multiple_of(ENTRIES_BETWEEN_CHECKS) {
-                    check(stop)?;
-                }
+    /// Makes a put, which must lock the document and unlock it again. Only then is the document marked, so an index that
+    /// begins to keep its gaps meanwhile may miss it.
+    #[inline]
+    pub fn around_put<T>(&self, table: &Table, ordinal: Ordinal, put: impl FnOnce() -> T) -> T {
+        let before = PerIndex::from_fn(|index| self.edits[index].get());
+        let outcome = put();
+        fence(SeqCst);
+        for (index, kept_from) in self.edits.iter() {
+            if kept_from.get() != before[index] && kept_from.are_kept() {
+                self.restore_edits(ordinal, &table.lock(ordinal), index);
             }
-            *found = Found { from: *from, pass: None };
         }
-        Ok(in_use)
+        outcome
+    }
+
+    fn restore_edits(&self, ordinal: Ordinal, document: &Document, lacking: Index) {
+        let open = OpenGaps::of(document, PerIndex::from_fn(|index| index == lacking));
+        for (lead, _) in open.leads.iter().filter(|(lead, _)| lead.lack() == Lack::NewestRevision) {
+            self.log_of(lead).open(lead.since, ordinal);
+        }
+        self.closed(ordinal, document, &open).of_edits(lacking, self.edits[lacking].get());
     }
 }

@@ -20,7 +20,7 @@ mod log;
 #[cfg(test)]
 mod tests;
 
-use edits::Edits;
+use edits::KeptFrom;
 use escapes::EscapeLog;
 use horizon::Horizon;
 pub use leads::OpenGaps;
@@ -28,7 +28,7 @@ use leads::{ClosedGaps, Cut, Lead};
 pub use log::Event;
 use log::GapLog;
 use parking_lot::RwLock;
-use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, Revision, Timestamp, View, Waiver};
+use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp, View, Waiver};
 use tidemark_segment::Stopped;
 
 use crate::{
@@ -57,7 +57,7 @@ pub struct Gaps {
     /// For one that shows a lower revision.
     behind: PerPair<GapLog>,
     /// By the index that is behind.
-    edits: PerIndex<Edits>,
+    edits: PerIndex<KeptFrom>,
     /// Some of the absent again.
     escapes: PerPair<EscapeLog>,
     /// No log has been pruned by a later one.
@@ -164,15 +164,6 @@ impl Gaps {
         ClosedGaps { document, with_edits: open.with_edits, add }.of_all();
     }
 
-    /// Adds the gaps of the [`edits`] that one index lacks at its commits from one on.
-    fn restore_edits(&self, ordinal: Ordinal, document: &Document, lacking: Index, from: Commit) {
-        let open = OpenGaps::of(document, PerIndex::from_fn(|index| index == lacking));
-        for (lead, _) in open.leads.iter().filter(|(lead, _)| lead.lack() == Lack::NewestRevision) {
-            self.log_of(lead).open(lead.since, ordinal);
-        }
-        self.closed(ordinal, document, &open).of_edits(lacking, from);
-    }
-
     fn log_of(&self, lead: &Lead) -> &GapLog {
         let logs = if lead.lack() == Lack::AnyRevision { &self.absent } else { &self.behind };
         &logs[lead.lacking][lead.holder]
@@ -230,11 +221,6 @@ impl Gaps {
         self.horizon.write().follow(index, retention, time);
     }
 
-    /// Drops the gaps of the [`edits`] that an index lacks, if its newest commit shows that they are not needed.
-    pub fn follow_watermark(&self, index: Index, newest: &CommitStamp) {
-        self.edits[index].follow(newest, || self.behind[index].values().for_each(GapLog::clear));
-    }
-
     /// Notes the floors and holds of a store that is being opened.
     pub fn reopen(&self, saved: PerIndex<(&Retention, &Timeline)>) {
         *self.horizon.write() = Horizon::reopened(saved);
@@ -261,13 +247,9 @@ impl Gaps {
         from: Timestamp,
         visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
     ) -> Result<(), Stopped> {
-        let &Wanted { table, view, times, lacking, lack, stop } = wanted;
+        let &Wanted { view, times, lacking, lack, stop, .. } = wanted;
         let mut visit = Visit { stop, visit, until: Timestamp(i64::MAX), steps: 0, is_stopped: false };
-        let restore = |ordinal, from| self.restore_edits(ordinal, &table.lock(ordinal), lacking, from);
-        let edits = (lack == Lack::NewestRevision)
-            .then(|| self.edits[lacking].find(table, view.at[lacking], stop, restore));
-        let edits = edits.transpose()?;
-        let behind = edits.as_ref().map(|_| &self.behind);
+        let behind = (lack == Lack::NewestRevision).then_some(&self.behind);
         for logs in std::iter::once(&self.absent).chain(behind) {
             for holder in others(lacking) {
                 let until = visit.until.min(times[holder]);
@@ -304,7 +286,8 @@ impl Gaps {
         from: Timestamp,
         mut visit: Visit<'_, impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>>,
     ) -> Result<(), Stopped> {
-        let complete = self.horizon.read().complete_through(&view);
+        let lacks_edits = lack == Lack::NewestRevision && view.at[lacking] < self.edits[lacking].get();
+        let complete = if lacks_edits { NO_MORE } else { self.horizon.read().complete_through(&view) };
         let newest = others(lacking).map(|holder| times[holder]).max().unwrap_or(NO_MORE);
         for ordinal in (0..table.length()).map(Ordinal) {
             if visit.until.min(newest) <= complete {

@@ -16,13 +16,13 @@ const REVISIONS: u64 = 5;
 fn random_history(
     random: &mut StdRng,
     with_facts: bool,
-    mut between: impl FnMut(&Documents),
+    mut between: impl FnMut(&Documents, Commits),
 ) -> (Documents, Ordinal) {
     let (documents, key) = (Documents::default(), DocKey::default());
     let ordinal = documents.table.find_or_add(Document::new(key));
     let (mut sealed, mut applied) = (Commits::default(), PerIndex::<CommitStamp>::default());
     while applied.values().any(|stamp| stamp.commit.0 < COMMITS) {
-        between(&documents);
+        between(&documents, applied.map(|stamp| stamp.commit));
         let index = Index::ALL[random.random_range(0..3)];
         let revision = |commit: Commit, random: &mut StdRng| {
             Revision((commit.0 + random.random_range(0..4)).saturating_sub(2).clamp(1, REVISIONS))
@@ -62,59 +62,86 @@ fn random_history(
     (documents, ordinal)
 }
 
-/// As a commit with a watermark does, long after the last read.
-fn drop_edits(gaps: &Gaps, index: Index) {
-    for time in [0, 1 << 40].map(Timestamp) {
-        let newest = CommitStamp { time, source_time: Some(time), ..CommitStamp::default() };
-        gaps.follow_watermark(index, &newest);
+/// Puts a revision of some documents, in the commit of the same number.
+fn put_all(documents: &Documents, index: Index, revision: u64, numbers: std::ops::Range<u64>) {
+    let stamp = CommitStamp { commit: Commit(revision), ..CommitStamp::default() };
+    for number in numbers {
+        let ordinal = documents.table.find_or_add(Document::new(DocKey::of(&number.to_string())));
+        let put = Contender::sent_before(stamp.commit, revision);
+        documents.put(index, &stamp, ordinal, put, &Joining::default());
     }
-    assert!(!gaps.edits[index].are_kept());
 }
 
-/// Returns how many leads a view of that commit gets.
-fn ask_for_edits(
-    documents: &Documents,
-    lacking: Index,
-    at: u64,
-    stop: &dyn Fn() -> bool,
-) -> Result<usize, Stopped> {
-    let (all, times) = (Commits::from_fn(|_| Commit(at)), PerIndex::from_fn(|_| Timestamp(i64::MAX)));
-    let (table, view, mut leads) = (&documents.table, View { at: all, seals: all }, 0);
-    let wanted = Wanted { table, view, times, lacking, lack: Lack::NewestRevision, stop };
+/// How many leads to the keyword index's missing edits a view gets, if its search has no time for a pass over the table.
+fn hurried_leads(documents: &Documents, keyword: u64, others: u64) -> Option<usize> {
+    let at = Commits::from_fn(|index| Commit(if index == Index::Keyword { keyword } else { others }));
+    let (table, view, mut leads) = (&documents.table, View { at, seals: at }, 0);
+    let (times, lacking, lack) =
+        (PerIndex::from_fn(|_| Timestamp(i64::MAX)), Index::Keyword, Lack::NewestRevision);
+    let wanted = Wanted { table, view, times, lacking, lack, stop: &|| true };
     let count = |_, _| {
         leads += 1;
         None
     };
-    documents.gaps.visit(&wanted, Timestamp(0), count).map(|()| leads)
+    documents.gaps.visit(&wanted, Timestamp(0), count).ok().map(|()| leads)
 }
 
 #[test]
-fn edits_leave_no_gaps_under_a_watermark_until_reads_ask_and_each_goes_on_where_the_last_stopped() {
+fn edits_leave_no_gaps_under_a_watermark_and_no_read_waits_for_them_after_it() {
     let documents = Documents::default();
-    let put = |index, revision| {
-        let stamp = CommitStamp { commit: Commit(revision), ..CommitStamp::default() };
-        for number in 0..2000 {
-            let ordinal = documents.table.find_or_add(Document::new(DocKey::of(&number.to_string())));
-            let put = Contender::sent_before(stamp.commit, revision);
-            documents.put(index, &stamp, ordinal, put, &Joining::default());
-        }
-    };
-    Index::ALL.into_iter().for_each(|index| put(index, 1));
-    documents.gaps.follow_watermark(Index::Keyword, &CommitStamp::default());
-    assert!(documents.gaps.edits.keyword.are_kept(), "it has no watermark");
-    drop_edits(&documents.gaps, Index::Keyword);
-    put(Index::Dense, 2);
-    let (log, end) = (&documents.gaps.behind.keyword.dense, Timestamp(i64::MAX));
+    let Documents { gaps, table, .. } = &documents;
+    Index::ALL.into_iter().for_each(|index| put_all(&documents, index, 1, 0..5000));
+    gaps.follow_watermarks(table, Index::Keyword, Commit(2), true);
+    assert!(gaps.edits.keyword.are_kept(), "it has no watermark");
+    gaps.follow_watermarks(table, Index::Keyword, Commit(2), false);
+    put_all(&documents, Index::Dense, 2, 0..5000);
+    put_all(&documents, Index::Keyword, 2, 100..5000);
     let view = View { at: Commits::default(), seals: Commits::default() };
-    log.visit(&view, Timestamp(0), end, |_, _| panic!("a gap was kept"));
+    gaps.behind
+        .keyword
+        .dense
+        .visit(&view, Timestamp(0), Timestamp(i64::MAX), |_, _| panic!("a gap was kept"));
+    assert_eq!(table.unusual.behind.keyword.count(), 100);
 
-    let hurried = || ask_for_edits(&documents, Index::Keyword, 2, &|| true);
-    assert_eq!([(); 4].map(|()| hurried().ok()), [None, None, None, Some(2000)]);
-    let marked = CommitStamp { time: Timestamp(1 << 41), source_time: Some(end), ..CommitStamp::default() };
-    documents.gaps.follow_watermark(Index::Keyword, &marked);
-    assert!(documents.gaps.edits.keyword.are_kept(), "a read has just asked");
-    put(Index::Keyword, 2);
-    assert_eq!(hurried().ok(), Some(0));
+    gaps.follow_watermarks(table, Index::Keyword, Commit(3), true);
+    assert_eq!(hurried_leads(&documents, 3, 2), Some(100));
+    assert_eq!(hurried_leads(&documents, 1, 2), None, "only the table can answer for an earlier commit");
+    put_all(&documents, Index::Keyword, 4, 0..100);
+    assert_eq!([3, 4].map(|at| hurried_leads(&documents, at, 2)), [Some(100), Some(0)]);
+}
+
+#[test]
+fn an_index_that_is_behind_on_many_documents_keeps_their_gaps_under_a_watermark() {
+    let (documents, most) = (Documents::default(), edits::MOST_BEHIND);
+    let keeps_after = |index, revision, numbers| {
+        put_all(&documents, index, revision, numbers);
+        documents.gaps.follow_watermarks(&documents.table, Index::Keyword, Commit(2), false);
+        documents.gaps.edits.keyword.are_kept()
+    };
+    assert!(!keeps_after(Index::Keyword, 1, 0..most + 1));
+    assert!(!keeps_after(Index::Dense, 2, 0..most));
+    assert!(keeps_after(Index::Dense, 2, most..most + 1));
+    assert!(keeps_after(Index::Keyword, 2, 0..most / 2));
+    assert!(!keeps_after(Index::Keyword, 2, most..most + 1));
+}
+
+#[test]
+fn a_put_that_is_under_way_when_another_index_finds_its_gaps_adds_its_own() {
+    let documents = Documents::default();
+    let Documents { gaps, table, .. } = &documents;
+    Index::ALL.into_iter().for_each(|index| put_all(&documents, index, 1, 0..1));
+    gaps.follow_watermarks(table, Index::Keyword, Commit(2), false);
+    let ordinal = table.find_or_add(Document::new(DocKey::of("0")));
+    gaps.around_put(table, ordinal, || {
+        let (mut document, stamp) =
+            (table.lock(ordinal), CommitStamp { commit: Commit(2), ..CommitStamp::default() });
+        let before = gaps.before(&document);
+        gaps.follow_watermarks(table, Index::Keyword, Commit(2), true);
+        let born =
+            document.put(Index::Dense, &stamp, Contender::sent_before(stamp.commit, 2), &Joining::default());
+        gaps.after_put(ordinal, &document, &before, Index::Dense, &born.unwrap());
+    });
+    assert_eq!(hurried_leads(&documents, 2, 2), Some(1));
 }
 
 fn all_views() -> impl Iterator<Item = View> {
@@ -164,18 +191,16 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
         let random = &mut StdRng::seed_from_u64(seed);
         // In every second history, the edits' gaps come and go.
         let switches = &mut StdRng::seed_from_u64(!seed);
-        let (documents, ordinal) = random_history(random, with_facts, |documents| {
-            let index = Index::ALL[switches.random_range(0..3)];
-            match switches.random_range(0..6) {
-                0 if seed % 2 == 1 => drop_edits(&documents.gaps, index),
-                1 if seed % 2 == 1 => {
-                    _ = ask_for_edits(documents, index, switches.random_range(0..=COMMITS), &|| false)
+        let (documents, ordinal) =
+            random_history(random, with_facts, |Documents { gaps, table, .. }, applied| {
+                let (index, switch) = (Index::ALL[switches.random_range(0..3)], switches.random_range(0..6));
+                if seed % 2 == 1 && switch < 2 {
+                    gaps.follow_watermarks(table, index, applied[index], switch == 1);
                 }
-                _ => {}
-            }
-        });
-        let from = if seed % 4 == 3 { switches.random_range(0..=COMMITS) } else { 0 };
-        Index::ALL.into_iter().for_each(|index| _ = ask_for_edits(&documents, index, from, &|| false));
+            });
+        for index in Index::ALL {
+            documents.gaps.follow_watermarks(&documents.table, index, Commit(COMMITS), true);
+        }
         let (table, restored, stop) = (&documents.table, Gaps::default(), &|| false);
         restored.restore(ordinal, &table.lock(ordinal), &Default::default());
         let (mut document, all_gaps) = (table.lock(ordinal), [&documents.gaps, &restored]);
@@ -183,9 +208,6 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
             let Some(since) = document.missing_since(lacking, Lack::NewestRevision, &view) else { continue };
             let is_absent = document.unsealed(&view)[lacking].is_none();
             let lack = if is_absent { Lack::AnyRevision } else { Lack::NewestRevision };
-            if !is_absent && view.at[lacking].0 < from {
-                continue;
-            }
             let wanted = Wanted { table, view, times: PerIndex::from_fn(|_| since), lacking, lack, stop };
             let granted_at = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
             let granted = View { at: granted_at, seals: granted_at };
@@ -198,7 +220,9 @@ fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
             let may_be_late =
                 awaited.values().flatten().all(|&(it, cut)| it.since_at_the_latest(cut) > since);
             let (is_cut_since, waiver) = (is_cut_since || may_be_late, Waiver { through: since, granted_at });
-            for gaps in all_gaps {
+            // An earlier view goes through the table.
+            let has_gaps = |gaps: &&Gaps| is_absent || view.at[lacking] >= gaps.edits[lacking].get();
+            for gaps in all_gaps.into_iter().filter(has_gaps) {
                 let place = || format!("seed {seed}: {lacking} at {view:?}");
                 assert!(has_lead(since, |visit| gaps.visit(&wanted, since, visit)), "{}", place());
                 let escapes = || has_lead(since, |visit| gaps.visit_escapes(&wanted, waiver, visit));

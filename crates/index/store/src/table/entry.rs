@@ -272,6 +272,9 @@ impl<'a> Locked<'a> {
         if after.tombstones() > 0 || self.has_facts() {
             unusual.note_seals(ordinal, self);
         }
+        if before.has(Outline::MIXED_REVISIONS) || after.has(Outline::MIXED_REVISIONS) {
+            unusual.note_revisions(ordinal, self);
+        }
         if before.is_revised() != after.is_revised() {
             unusual.revised.set(ordinal, after.is_revised());
         }

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use tidemark_core::{Commit, Doubt, Index, Revision};
+use tidemark_core::{Commit, Doubt, Index, PerIndex, Revision};
 
 use super::{Document, Lazy, Ordinal, Version, doubts::all_noted, filled, lacking::Lacking};
 
@@ -30,6 +30,8 @@ pub struct Unusual {
     has_had_seals: AtomicBool,
     /// Those with an earlier version, or whose latest versions differ in revision.
     pub revised: OrdinalSet,
+    /// For each index, those of which its latest version has a lower revision than another's.
+    pub behind: PerIndex<CountedSet>,
     /// Some of those that an index has yet to receive.
     pub lacking: Lacking,
 }
@@ -56,6 +58,14 @@ impl Unusual {
         self.withheld_by_upgrade.set(ordinal, is_withheld && at_work().any(Doubt::is_of_upgrade));
         if !self.has_had_seals() {
             self.has_had_seals.store(true, Ordering::Release);
+        }
+    }
+
+    pub(super) fn note_revisions(&self, ordinal: Ordinal, document: &Document) {
+        let revisions = PerIndex::from_fn(|index| document.latest(index).map(Version::revision));
+        let highest = revisions.values().copied().max().flatten();
+        for (index, &own) in revisions.iter() {
+            self.behind[index].set(ordinal, own.is_some() && own < highest);
         }
     }
 
@@ -92,6 +102,10 @@ impl CountedSet {
                 false => self.1.fetch_sub(1, Ordering::Relaxed),
             };
         }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Ordinal> {
+        self.0.members()
     }
 
     pub fn count(&self) -> u64 {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tidemark_core::{
-    CommitStamp, Index,
+    CommitStamp,
     record::{Changes, Record},
 };
 use tidemark_keyword::{Change, KeywordSegment};
@@ -116,7 +116,7 @@ impl Store {
                     self.tally.apply(record.stamp.commit, change);
                 }
             });
-            self.prune_gaps(Index::Keyword);
+            self.documents.gaps.prune();
             self.feed_table();
         })
     }

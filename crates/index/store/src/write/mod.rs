@@ -65,13 +65,6 @@ impl Store {
                 self.feed_table();
             }),
         };
-        self.prune_gaps(index);
-    }
-
-    /// Follows an index's commits once they are published.
-    fn prune_gaps(&self, index: Index) {
-        let newest = with_index!(self, index, |store| store.snapshot().applied);
-        self.documents.gaps.follow_watermark(index, &newest);
         self.documents.gaps.prune();
     }
 

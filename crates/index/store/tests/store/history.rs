@@ -118,6 +118,7 @@ pub struct History {
     pub floor: Commits,
     pub held: PerIndex<Vec<Commit>>,
     pub directives: Vec<Bytes>,
+    pub has_watermark: fn(Index, Commit) -> bool,
     announced: PerIndex<Vec<Commit>>,
 }
 
@@ -129,6 +130,7 @@ impl History {
             floor: Commits::default(),
             held: PerIndex::default(),
             directives: Vec::new(),
+            has_watermark: |_, _| false,
             announced: PerIndex::default(),
         }
     }
@@ -143,8 +145,9 @@ impl History {
 
     pub fn commit(&mut self, index: Index, ops: impl IntoIterator<Item = Op>) -> CommitStamp {
         let previous = self.commits[index].last().map(|commit| commit.0.stamp).unwrap_or_default();
-        let stamp =
-            CommitStamp { commit: previous.commit.next(), time: self.now.max(previous.time), ..previous };
+        let (commit, time) = (previous.commit.next(), self.now.max(previous.time));
+        let source_time = (self.has_watermark)(index, commit).then_some(time);
+        let stamp = CommitStamp { commit, time, source_time, ..previous };
         let only_in = |these: &[Commit], those: &[Commit]| {
             these.iter().filter(|it| !those.contains(it)).copied().collect()
         };

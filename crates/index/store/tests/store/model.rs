@@ -40,6 +40,7 @@ struct State {
     removed: Vec<Removal>,
     doubts: Vec<Doubt>,
     settled: Vec<Settled>,
+    has_watermark: bool,
 }
 
 fn fills_a_lack(index: Index, put: PutVersion, removed: &Removal) -> bool {
@@ -68,6 +69,7 @@ impl Model {
 
     pub fn commit(&mut self, index: Index, stamp: CommitStamp, ops: &[Op]) {
         let mut state = self.states[index].last().unwrap().clone();
+        state.has_watermark = stamp.source_time.is_some();
         for op in ops {
             if let &Op::Delete(document, revision) = op {
                 let deleted = state.deleted.entry(document).or_default();
@@ -196,6 +198,7 @@ impl Model {
     }
 
     fn missing(&self, view: View, index: Index, with_edits: bool) -> Vec<MissingDocument> {
+        let with_edits = with_edits && !self.at(view, index).has_watermark;
         let missing = |document| {
             let has = self.unsealed(view, document);
             let doubted = self.doubts(view, document).iter().map(|it| it.through.0).max();

@@ -457,6 +457,16 @@ fn random_histories_that_reach_the_cold_store_agree_with_the_model() {
 }
 
 #[test]
+fn random_histories_whose_watermarks_come_and_go_agree_with_the_model() {
+    for (seed, extras) in (0..6).zip([Extras::None, Extras::Doubts, Extras::Restores].into_iter().cycle()) {
+        println!("seed {seed}");
+        let mut world = World::new(seed, extras);
+        world.history.has_watermark = |index, commit| (commit.0 + 3 * index as u64) % 30 < 24;
+        (0..1000).for_each(|_| world.step());
+    }
+}
+
+#[test]
 fn one_two_and_eight_partitions_give_the_same_scores() {
     let random = &mut StdRng::seed_from_u64(8);
     let mut history = History::new();
