@@ -168,7 +168,10 @@ fn check_leads(with_facts: bool) {
     // A seed with facts takes over a second.
     std::thread::scope(|scope| {
         for first in 0..8 {
-            scope.spawn(move || check_seeds((first..seeds).step_by(8), with_facts));
+            scope.spawn(move || {
+                check_seeds((first..seeds).step_by(8), with_facts, false);
+                check_seeds((first..seeds / 2).step_by(8), with_facts, true);
+            });
         }
     });
 }
@@ -186,15 +189,15 @@ fn has_lead(
     outcome.is_ok() && is_found
 }
 
-fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool) {
+/// `with_watermarks` has the edits' gaps come and go.
+fn check_seeds(seeds: impl Iterator<Item = u64>, with_facts: bool, with_watermarks: bool) {
     for seed in seeds {
         let random = &mut StdRng::seed_from_u64(seed);
-        // In every second history, the edits' gaps come and go.
         let switches = &mut StdRng::seed_from_u64(!seed);
         let (documents, ordinal) =
             random_history(random, with_facts, |Documents { gaps, table, .. }, applied| {
                 let (index, switch) = (Index::ALL[switches.random_range(0..3)], switches.random_range(0..6));
-                if seed % 2 == 1 && switch < 2 {
+                if with_watermarks && switch < 2 {
                     gaps.follow_watermarks(table, index, applied[index], switch == 1);
                 }
             });
