@@ -20,4 +20,5 @@ The applier finds their gaps before that commit's puts, so reads do nothing and 
 Unit tests cover the bound, and a put that is under way in another index.
 
 **Cost.** Three bits a document, and a fence for each put. One commit waits while the gaps of about 65,536 documents at most are found.
+With 300,000 documents, 60,000 of them marked, the first search after retiring took 2.7 ms, from 174, and that commit took 220 ms to be searchable, from 25. Each is one run on a busy machine, the new figures of a debug build. The cost to a put was not timed.
 An index pays for its gaps again while it is far behind, or has a hold from before its watermarks. They are now dropped one retention after the first watermark, not two minutes after the last search that met none.
