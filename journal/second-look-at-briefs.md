@@ -25,8 +25,9 @@ Milliseconds of CPU for a search, over all nodes, on a busy machine. Small is ab
 | `cites` | 5 | 10 | 12 | 46 |
 | 30 citations joined by `OR` | 12 | 47 | 175 | 684 |
 
-A counted `Smith v. United States` went from 1.2 s to 4-5 s, which is past the default deadline. Much of that was reading 999 lists in every matching filing.
-A second way in the guard did not help by itself, since a nested condition loaded all its lists at once. Reading each part only where it is needed halved the first two rows on a debug build.
+A counted `Smith v. United States` went from 1.2 s to 4-5 s, which is past the default deadline. Part of a citation's cost was reading 999 lists in every matching filing.
+A second way in the guard did not help by itself, since a nested condition loaded all its lists at once. Now each part is read only where it is needed. On release builds and a far busier machine, the three large rows then took 60, 39 and 296, against 18, 14 and 191 with no test.
+**The counted name gained nothing that could be seen:** 5-6 s against 1.3 s.
 Each citation still carries its own 999 spellings, and each query opens 999 lists in every segment. A mark of its own in the index would end that, but it changes the stored words.
 
 ## The changed tests

@@ -10,4 +10,4 @@
 
 **Test.** `a_page_mark_is_no_volume` in `meanings.rs`, and `a_page_mark_is_no_volume_to_a_count_or_to_cites` in the cluster's `briefs.rs`. The first was expected to fail before the fix. Among the Supreme Court's opinions, the count for 384 U.S. 1 fell from 34 to 33. A cluster without the fix listed the second's page mark, both for the count and for `cites`.
 
-**Cost.** Among 64,069 opinions, a counted citation or `cites` takes about 40 ms on a debug build, as a counted name does, where the release build took 4-10 ms. A ranked search with no count is left alone, so that it costs no more, and can still list such a filing.
+**Cost.** Among 64,069 opinions, a counted citation or `cites` takes about three times the CPU that it did, and a counted name that hundreds of cases have takes four times as long. [A second look](../second-look-at-briefs.md) has the figures. A ranked search with no count is left alone, so that it costs no more, and can still list such a filing.
