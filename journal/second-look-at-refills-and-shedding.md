@@ -5,12 +5,12 @@ A tester, a model, read these changes and ran them as separate processes, on a m
 ## Refilling from all peers
 
 Nothing was found. One shard after another was emptied under puts, corrections, patches, deletes and revivals of 5,000 or more filings. The refilled replica and one peer then each answered alone, at the same commits:
-a read of every id in each index, and searches with totals, facets, exact scans and `since`. No answer differed in 273 refills, and no read showed a deleted revision.
+a read of every id in each index, and searches with totals, facets, exact scans and `since`. No answer differed in 300 refills, and no read showed a deleted revision.
 
-The runs had, in several mixes, rules and releases, holds, waivers, erasures, lagging indexes, four replicas, a lender that was killed, and a borrower that was killed or paused. 18 had a forced recovery during the copy, one a split, and 17 were at level 7.
-In most of those under heavy deletes the warm file grew, so the mixed case was met. About one in twelve fell back to one lender, since a small store waits for a fit only as long as its first pass took.
+The runs had, in several mixes, rules and releases, holds, waivers, erasures, lagging indexes, four replicas, a lender that was killed, and a borrower that was killed or paused. 18 had a forced recovery during the copy, and 17 were at level 7. Two runs began a split of a mixed store during a copy, and then refilled the children.
+In most of those under heavy deletes the warm file grew, so the mixed case was met. About one in fifteen fell back to one lender, since a small store waits for a fit only as long as its first pass took.
 
-The manifest has since gained `replaced_drafts`. It states a fact of one index's history, so it holds beside any other index's checkpoint. Two of the runs had it. No run checked an erasure's count of withheld drafts.
+The manifest has since gained `replaced_drafts`. It states a fact of one index's history, so it holds beside any other index's checkpoint. Four of the runs had it. No run checked an erasure's count of withheld drafts.
 
 ## A starved leader
 
