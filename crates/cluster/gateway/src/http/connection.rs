@@ -17,6 +17,7 @@ use std::{
 use axum::{
     Router,
     extract::{ConnectInfo, Request},
+    http::Method,
 };
 use futures::TryFutureExt;
 use hyper::{
@@ -44,7 +45,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     outflow::{LONGEST_WAIT, PIECE_BYTES},
-    unsent::Unsent,
+    unsent::{Account, Unsent},
 };
 
 /// How long requests in flight get to finish when the gateway stops.
@@ -174,12 +175,12 @@ async fn converse(
     }
     let last_request = Arc::new(Mutex::new(None));
     let idle = until_idle(last_request.clone());
-    let closing = CancellationToken::new();
-    let closed = closing.clone();
+    let closed = CancellationToken::new();
+    let account = Account::new(unsent, closed.clone());
     let service = service_fn(move |request: Request<Incoming>| {
         *last_request.lock() = Some(Instant::now());
-        let (unsent, closing) = (unsent.clone(), closing.clone());
-        service.call(request).map_ok(move |response| response.map(|body| unsent.count(body, &closing)))
+        let (account, is_get) = (account.clone(), request.method() == Method::GET);
+        service.call(request).map_ok(move |answer| account.count(answer, is_get))
     });
     let (reader, writer) = tokio::io::split(stream);
     let (written, gathered) = tokio::io::duplex(GATHER_BYTES);
@@ -251,7 +252,12 @@ async fn write_gathered(mut gathered: DuplexStream, mut writer: impl AsyncWrite 
 
 #[cfg(test)]
 mod tests {
-    use axum::{body::Body, routing::get};
+    use axum::{
+        body::Body,
+        response::Response,
+        routing::{any, get},
+    };
+    use hyper::client::conn::http2::SendRequest;
 
     use super::*;
     use crate::http::unsent::MOST_BYTES;
@@ -308,40 +314,64 @@ mod tests {
         assert!(*taken.lock() <= 10 * PIECE_BYTES, "{} bytes", taken.lock());
     }
 
-    /// A client takes the heads of its answers, and leaves their bodies unread.
+    /// A new connection that has taken the heads of its answers, and has left their bodies unread. Four such fill the bound.
+    async fn ask_much(
+        unsent: &Unsent,
+        method: Method,
+    ) -> (tokio::task::JoinHandle<()>, Vec<Response<Incoming>>, SendRequest<Body>) {
+        static ANSWER: [u8; PIECE_BYTES] = [0; _];
+        let router = Router::new().route("/", any(async || &ANSWER[..]));
+        let (client, server) = tokio::io::duplex(1 << 16);
+        let peer = ([127, 0, 0, 1], 1).into();
+        let served =
+            tokio::spawn(converse(server, true, peer, router, unsent.clone(), CancellationToken::new()));
+        let mut builder = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
+        let handshake = builder.initial_stream_window_size(1024).handshake(TokioIo::new(client));
+        let (mut sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let mut answers = Vec::new();
+        for _ in 0..MOST_BYTES / (2 * PIECE_BYTES) / 4 {
+            let request = Request::builder().method(&method).uri("http://localhost/");
+            answers.push(sender.send_request(request.body(Body::empty()).unwrap()).await.unwrap());
+        }
+        (served, answers, sender)
+    }
+
+    async fn length_of(answer: Response<Incoming>) -> usize {
+        axum::body::to_bytes(Body::new(answer.into_body()), usize::MAX).await.unwrap().len()
+    }
+
     #[tokio::test(start_paused = true)]
     async fn unread_answers_past_the_bound_close_the_connections_that_have_waited_longest() {
-        static ANSWER: [u8; PIECE_BYTES] = [0; _];
-        let (router, unsent) = (Router::new().route("/", get(async || &ANSWER[..])), Unsent::default());
-        let ask = async |count| {
-            let (client, server) = tokio::io::duplex(1 << 16);
-            let peer = ([127, 0, 0, 1], 1).into();
-            let served =
-                converse(server, true, peer, router.clone(), unsent.clone(), CancellationToken::new());
-            let served = tokio::spawn(served);
-            let mut builder = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
-            let handshake = builder.initial_stream_window_size(1024).handshake(TokioIo::new(client));
-            let (mut sender, connection) = handshake.await.unwrap();
-            tokio::spawn(connection);
-            let mut answers = Vec::new();
-            for _ in 0..count {
-                let request = Request::get("http://localhost/").body(Body::empty()).unwrap();
-                answers.push(sender.send_request(request).await.unwrap());
-            }
-            (served, answers, sender)
-        };
-        let mut clients = Vec::new();
+        let (unsent, mut clients) = (Unsent::default(), Vec::new());
         for place in 0..6 {
-            clients.push(ask(MOST_BYTES / (2 * PIECE_BYTES) / 4).await);
+            clients.push(ask_much(&unsent, Method::POST).await);
             // The first reads all, and so holds nothing.
             for answer in clients[place].1.extract_if(.., |_| place == 0) {
-                let read = axum::body::to_bytes(Body::new(answer.into_body()), usize::MAX).await;
-                assert_eq!(read.unwrap().len(), PIECE_BYTES);
+                assert_eq!(length_of(answer).await, PIECE_BYTES);
             }
         }
         sleep(Duration::from_secs(1)).await;
         let closed = Vec::from_iter(clients.iter().map(|(served, ..)| served.is_finished()));
         assert_eq!(closed, [false, true, false, false, false, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn clients_that_ask_faster_than_they_read_are_refused_and_not_cut_off() {
+        let (unsent, mut clients) = (Unsent::default(), Vec::new());
+        for _ in 0..5 {
+            clients.push(ask_much(&unsent, Method::GET).await);
+        }
+        let mut served = Vec::new();
+        for (_, answers, _sender) in clients {
+            let (whole, refused): (Vec<_>, Vec<_>) = answers.into_iter().partition(|it| it.status() == 200);
+            assert!(refused.iter().all(|it| it.status() == 429));
+            served.push(whole.len());
+            for answer in whole {
+                assert_eq!(length_of(answer).await, PIECE_BYTES);
+            }
+        }
+        assert_eq!(served, [512, 512, 512, 16, 16]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -28,6 +28,7 @@ use super::{
     outflow,
     slow_searches::{Allowance, SlowSearches},
     unread,
+    unsent::Refusable,
 };
 use crate::{
     audit,
@@ -194,7 +195,9 @@ impl Service {
     }
 
     pub fn answer(&self, json: Vec<u8>) -> Answer {
-        Ok(json_text(self.answers.hold(json)?))
+        let mut answer = json_text(self.answers.hold(json)?);
+        answer.extensions_mut().insert(Refusable);
+        Ok(answer)
     }
 }
 
