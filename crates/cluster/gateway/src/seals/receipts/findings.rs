@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidemark_api::{ApiError, CheckedCitation, Hit, Unchecked, UncheckedKind};
-use tidemark_brief::Draft;
+use tidemark_brief::{Draft, Target};
 use tidemark_core::limits::MAX_DRAFT_CITATIONS;
 
 use super::contents::Findings;
@@ -56,14 +56,21 @@ pub fn less_the_hidden((citations, mut unchecked): Findings, shown: &[Hit]) -> S
 ///
 /// A filing shapes more than its own finding. It can make a name doubtful, tell two parallel citations apart, or answer for a name
 /// elsewhere in the draft. So only what the `shown` filings said is kept, and all the rest is made again from the draft alone.
+///
+/// A short form with no full citation means the last case before its page, which is an open one only if no walled one lies between.
+/// So it is always withheld, and the filings that only such forms named leave `shown`.
 pub fn only_of_the_shown(
     (mut citations, mut unchecked): Findings,
-    shown: &[Hit],
+    shown: &mut Vec<Hit>,
     request: &RawValue,
 ) -> Result<Sorted, ApiError> {
     let draft = draft_of(request)?;
-    let (found, has_shown_filing) = (citations.len(), has_filing_among(shown));
-    citations.retain(has_shown_filing);
+    let found = citations.len();
+    citations.retain(has_filing_among(shown));
+    let is_by_page = |place: usize| matches!(draft.citations[place].target, Target::Page { .. });
+    citations.retain(|it| !place_in(&draft, it).is_some_and(is_by_page));
+    let named = BTreeSet::from_iter(citations.iter().filter_map(|it| it.id.as_ref()));
+    shown.retain(|hit| named.contains(&hit.id));
     let mut is_shown = vec![false; draft.citations.len()];
     citations.iter().filter_map(|it| place_in(&draft, it)).for_each(|place| is_shown[place] = true);
     if citations.len() == found && !is_shown.contains(&false) {

@@ -318,7 +318,7 @@ impl Gateway {
         let Some(findings) = findings else { return Ok((opened, shown_sources)) };
         let add_findings = move || {
             let ((citations, unchecked), withheld) = match is_from_beyond {
-                true => only_of_the_shown(findings, &opened.hits, &opened.request)?,
+                true => only_of_the_shown(findings, &mut opened.hits, &opened.request)?,
                 false => less_the_hidden(findings, &opened.hits),
             };
             let (citations, unchecked) = (Some(citations), Some(unchecked));

@@ -62,7 +62,7 @@ async fn a_colleagues_check_reads_the_same_whether_a_cited_filing_is_walled_or_u
     for filing in [case("known", "Stahl v. Ohio", &["392 U.S. 1"], "A seizure."), in_matter("M-7", secret)] {
         let request = json!({"text": draft, "session": cluster.load(&[filing]).await, "receipt": true});
         let seen = open(&ann, &cluster.post("/v1/check", request).await.unwrap()).await;
-        opened.push(["citations", "unchecked", "withheld"].map(|key| seen[key].clone()));
+        opened.push(["citations", "unchecked", "withheld", "hits"].map(|key| seen[key].clone()));
     }
     assert_eq!(opened[0], opened[1]);
     assert_eq!((&opened[0][0][0]["id"], &opened[0][2]), (&json!("known"), &json!([1])));
@@ -79,8 +79,11 @@ async fn a_colleagues_check_does_not_tell_what_a_walled_filing_made_of_the_rest_
         "See Stahl v. Ohio, 88 S. Ct. 1868, 512 U.S. 100 (1968).",
         // A name that only the filing's title answers for.
         "See 512 U.S. 100. That was settled in Doe v. Northern Mills, as all agree.",
+        // A short form that would else be taken for the case before.
+        "See Doe v. Northern Mills, 512 U.S. at 101.",
     ];
     let known = case("known", "Stahl v. Ohio", &["392 U.S. 1", "88 S. Ct. 1868"], "A seizure.");
+    cluster.load(&[case("before", "Brandt v. Iowa", &["512 U.S. 90"], "A warrant.")]).await;
     let secret = case("secret", "Doe v. Northern Mills", &["512 U.S. 100"], "A frisk is allowed.");
     let mut opened = Vec::new();
     for filing in [known, in_matter("M-7", secret)] {
@@ -97,7 +100,7 @@ async fn a_colleagues_check_does_not_tell_what_a_walled_filing_made_of_the_rest_
     assert!(telling.is_empty(), "the wall shows in drafts {telling:?}: {unknown:?} {walled:?}");
     assert_eq!(
         Vec::from_iter(walled.iter().map(|it| it[2].clone())),
-        [2, 1, 2, 1].map(|place| json!([place]))
+        [2, 1, 2, 1, 1].map(|place| json!([place]))
     );
 }
 
