@@ -16,6 +16,7 @@ mod follow;
 mod known;
 mod offsets;
 mod orders;
+mod overtaken;
 mod restore;
 mod s3;
 #[cfg(test)]

@@ -25,6 +25,7 @@ use crate::{
     contents::{FILES_AT_ONCE, Puts},
     error::{Error, Result},
     offsets,
+    overtaken::Overtaken,
     sealing::Sealing,
 };
 
@@ -77,8 +78,10 @@ impl<'a> Restore<'a> {
         let sealing = &Sealing::new(self.cluster, self.backup);
         sealing.unite(self.backup, progress).await?;
         let has_earlier_rows = !self.is_empty().await?;
-        let put = |(index, puts)| self.put(index, puts, sealing, progress);
+        let overtaken = Overtaken::new(self.cluster);
+        let put = |(index, puts)| self.put(index, puts, sealing, &overtaken, progress);
         self.backup.puts().try_for_each_concurrent(FILES_AT_ONCE, put).await?;
+        overtaken.mark_vectors().await?;
         let followed = self.unite_last_seals(sealing).await?;
         if has_earlier_rows || followed.seals.orders != self.backup.seals.orders {
             sealing.test_earlier_rows().await?;
@@ -196,6 +199,7 @@ impl<'a> Restore<'a> {
         index: Index,
         Puts { mut puts, pasts }: Puts,
         sealing: &Sealing<'_>,
+        overtaken: &Overtaken<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
         let fewer_bits = self.fewer_token_bits().filter(|_| index == Index::Token);
@@ -212,6 +216,7 @@ impl<'a> Restore<'a> {
         let mut partitions = Vec::from_iter(puts.iter().map(|put| serving.slots(serving.of_key(put.key))));
         partitions.dedup();
         let rows = puts.len() as u64;
+        let texts = if index == Index::Keyword { puts.clone() } else { Vec::new() };
         let mut commit = Commit::ZERO;
         for mut submission in submissions(index, puts) {
             submission.directives.extend(pasts.directive_for(&submission.puts));
@@ -223,6 +228,7 @@ impl<'a> Restore<'a> {
         };
         try_join_all(partitions.into_iter().map(|slots| self.cluster.wait_for(slots.start, obstacle)))
             .await?;
+        overtaken.look_at(&texts, commit).await?;
         progress.inc(rows);
         Ok(())
     }

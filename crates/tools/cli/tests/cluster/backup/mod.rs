@@ -2,7 +2,7 @@
 
 mod age;
 mod briefs;
-mod bucket;
+pub mod bucket;
 mod closed_output;
 mod cold_tombstones;
 mod corrections;
@@ -46,7 +46,7 @@ const WITHOUT_TEXT: std::ops::Range<usize> = FILINGS..FILINGS + 20;
 const NEVER_PUT: std::ops::Range<usize> = WITHOUT_TEXT.end..WITHOUT_TEXT.end + 5000;
 
 /// Where a backup goes, and the only variables that the commands get.
-struct Place {
+pub struct Place {
     location: String,
     environment: Vec<(&'static str, String)>,
 }
@@ -67,7 +67,7 @@ impl Place {
         Self { location: "s3://backups/of/tidemark".into(), environment }
     }
 
-    fn command(&self, words: &str, cluster: Option<&Cluster>) -> Command {
+    pub fn command(&self, words: &str, cluster: Option<&Cluster>) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(words.split(' ')).arg(&self.location).kill_on_drop(true);
         command.args(cluster.map(|cluster| format!("--join={}", cluster.local.layout.seeds())));
@@ -76,7 +76,7 @@ impl Place {
     }
 
     /// It opens a restored cluster, as an operator does who has nothing to deliver or seal again.
-    async fn run(&self, words: &str, cluster: Option<&Cluster>) -> Result<String, String> {
+    pub async fn run(&self, words: &str, cluster: Option<&Cluster>) -> Result<String, String> {
         let said = outcome(&mut self.command(words, cluster)).await?;
         let is_closed =
             words.contains("--accept-missing-seals") || said.contains("until its keyword writers");

@@ -1,9 +1,13 @@
 //! Which draft's vectors a walled caller gets.
 
+use std::process::Stdio;
+
+use axum::http::Method;
 use tidemark_core::TextHash;
 use tokio::process::Command;
 
 use super::*;
+use crate::backup::bucket::Bucket;
 
 /// Of three filings, those whose vectors a caller can both score and read.
 async fn scored(caller: &Gateway, session: &Value) -> Vec<String> {
@@ -112,4 +116,30 @@ async fn a_restore_remembers_which_halves_were_corrected() {
     assert_eq!((scored(&ann, &session).await, scored(&target, &session).await), (names([0]), names(0..3)));
     let session = put(&target, vectors, &[(&new_text, Some(&*new_text.text))]).await;
     assert_eq!(scored(&ann, &session).await, names([0, 1]));
+}
+
+#[tokio::test]
+async fn a_correction_that_overtakes_a_restored_text_hides_the_restored_vectors() {
+    let (source, bucket) =
+        tokio::join!(Cluster::start_with(Settings { partitions: 1, ..SETTINGS }, |_| {}), Bucket::start());
+    let filings = [0, 1, 2].map(Filing::ranked);
+    source.load(&filings).await;
+    bucket.place.run("backup create", Some(&source)).await.unwrap();
+
+    let (target, _desk, ann) = with_walled_analyst().await;
+    bucket.close_gate(Method::GET, "keyword/0/puts-000000", 1);
+    let words = format!("restore --seals-from={}", source.local.layout.seeds());
+    let mut restore = bucket.place.command(&words, Some(&target)).stdout(Stdio::null()).spawn().unwrap();
+    bucket.wait_at_gate().await;
+    let [same, new_fields, new_text] = filings;
+    let new_text = Filing { text: "immunity, as amended".into(), ..new_text };
+    put(&target, &INDEXES[..1], &[(&same, None), (&in_matter("M-1", new_fields), None), (&new_text, None)])
+        .await;
+    bucket.open_gate();
+    assert!(restore.wait().await.unwrap().success());
+
+    let session = put(&target, &[], &[]).await;
+    assert_eq!((scored(&ann, &session).await, scored(&target, &session).await), (names(0..2), names(0..3)));
+    let session = put(&target, &INDEXES[1..], &[(&new_text, Some(&*new_text.text))]).await;
+    assert_eq!(scored(&ann, &session).await, names(0..3));
 }
