@@ -26,7 +26,7 @@ Three unit tests had never run without their fixes. Their cases were run as proc
 
 | Case | Before | After |
 | --- | --- | --- |
-| 12,000 unread answers | The gateway grew by 1,520 MiB | Within the script's bound |
+| 12,000 unread answers | The gateway grew by 1,520 MiB | By 275 MiB, in a debug build with the fixes above |
 | Four spellings against old seals that 0.5.0 exported | All four filings were shown | None was |
 | A `like` receipt of 0.6.0, after a new codebook | It lost both hits | It kept them |
 

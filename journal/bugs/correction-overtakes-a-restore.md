@@ -14,7 +14,7 @@ After each file of texts, the restore asks which of them lost to another text. W
 Restoring all texts before any vector would have spared the second put, but would slow every restore.
 
 ## Test
-`walls::drafts::a_correction_that_overtakes_a_restored_text_hides_the_restored_vectors`. SEEN
+`walls::drafts::a_correction_that_overtakes_a_restored_text_hides_the_restored_vectors`. It was not run without the fix. The case above was, as separate processes, and failed.
 
 ## Cost
 From level 8 on, one more call for each file of texts, which was not timed. A [late draft outside a restore](../second-look-at-walls.md#found) still leaves no mark.

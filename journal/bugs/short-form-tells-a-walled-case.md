@@ -13,7 +13,7 @@ Such a form means the last case that begins before its page, so which filing it 
 Behind another wall, every short form with no full citation is withheld, and so is a hit that only such forms named.
 
 ## Test
-The fifth draft of `walls::receipts::a_colleagues_check_does_not_tell_what_a_walled_filing_made_of_the_rest_of_the_draft`. SEEN
+The fifth draft of `walls::receipts::a_colleagues_check_does_not_tell_what_a_walled_filing_made_of_the_rest_of_the_draft`. It was not run without the fix. The case above was, as separate processes, and failed.
 
 ## Cost
 Such a reader must check those forms herself. A walled filing that [shares an open one's citation](../second-look-at-walls.md#found) can still be told.
