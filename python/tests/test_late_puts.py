@@ -38,6 +38,8 @@ class Proxy(ThreadingHTTPServer):
         self.before_stamp: Callable[[], object] | None = None
         # If not, it is like a gateway of 0.6.0.
         self.tells_stamps = False
+        # Of each answer, on its way back.
+        self.delay_seconds = 0.0
 
     def forward(self, body: bytes, path: str = "/v1/indexes/keyword/write") -> httpx.Response:
         return httpx.post(self.gateway + path, content=body, timeout=30)
@@ -78,6 +80,7 @@ class Relay(BaseHTTPRequestHandler):
             self.pass_back(httpx.Response(200, content=told.read()) if told else httpx.Response(404))
 
     def pass_back(self, answer: httpx.Response) -> None:
+        time.sleep(self.server.delay_seconds)
         self.send_response(answer.status_code)
         self.end_headers()
         self.wfile.write(answer.content)
@@ -520,6 +523,15 @@ def test_a_new_clients_late_stamp_is_above_what_was_confirmed_before_it_began(ur
         proxy.kept, proxy.before_stamp, proxy.tells_stamps = b"nothing more", lambda: time.sleep(4.5), True
         client.patch([Patch("late-patch", 1, set={"status": "closed"})])
         assert client.read("keyword", ["late-patch"])[0].fields == {"status": "closed"}
+
+
+def test_on_a_slow_link_a_call_replaces_what_was_confirmed_seconds_before_it_began(url, proxy):
+    with Client(proxy.url) as client, Client(url) as other:
+        other.write("keyword", [Put("slow-link", 1, text="draft")])
+        proxy.kept, proxy.delay_seconds, proxy.tells_stamps = b"nothing more", 1.5, True
+        time.sleep(4)
+        client.writer("keyword").write([Put("slow-link", 1, text="corrected")])
+    assert held_text(url, "slow-link") == "corrected"
 
 
 # Only `pytest.fail` is expected, so a failed assertion still fails the test.

@@ -9,7 +9,6 @@ import random
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
-from contextlib import suppress
 from datetime import datetime, timedelta
 from functools import partial
 from typing import Any, Literal, ParamSpec, TypeVar, Unpack, get_args
@@ -23,7 +22,7 @@ from ._landing import Landing
 from ._requests import Op, Patch, Query, encode, encode_op, encode_patch, encode_write, may_have_puts, several
 from ._results import Checked, Document, Held, Hold, Json, OpenedReceipt, Page, Saved, WithheldPut
 from ._session import Commits, Index
-from ._stamps import LATE_ANSWER_SECONDS, QUESTIONS, Stamp, Stamps, Start
+from ._stamps import LATE_ANSWER_SECONDS, QUESTION_SECONDS, QUESTIONS, Stamp, Stamps, Start
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -373,20 +372,25 @@ class Calls:
         return stamp._replace(commit=start.later(stamp.commit, min(told, getattr(self.session, index))))
 
     def _ask_for_stamp(self, index: Index, start: Start) -> Call[int]:
-        """A commit that had been made when the call began, or 0. No gateway of 0.6.0 can tell."""
-        commit = 0
+        """A commit that had been made when the call began, or 0. No gateway of 0.6.0 can tell.
+
+        A gateway counts from when the question reaches it. So after a late answer, as on a slow link, the
+        next question asks for an earlier moment, and may take that much longer.
+        """
+        commit, allowance = 0, 0.0
         for _ in range(QUESTIONS):
             asked = time.monotonic()
-            path = f"/v1/indexes/{index}/stamp?ms_ago={round((asked - start.time) * 1000)}"
-            with suppress(TidemarkError):
+            path = f"/v1/indexes/{index}/stamp?ms_ago={round((asked - start.time + allowance) * 1000)}"
+            try:
                 told: int = (
-                    yield from self._fail_over(
-                        partial(self._get, path), 2 * LATE_ANSWER_SECONDS, 2 * LATE_ANSWER_SECONDS
-                    )
+                    yield from self._fail_over(partial(self._get, path), QUESTION_SECONDS, QUESTION_SECONDS)
                 )["stamp"]
-                if (delay := time.monotonic() - asked) <= LATE_ANSWER_SECONDS:
-                    return max(commit, told)
-                commit = max(commit, told and start.counted_back(told, delay))
+            except TidemarkError:
+                continue
+            if (delay := time.monotonic() - asked - allowance) <= LATE_ANSWER_SECONDS:
+                return max(commit, told)
+            commit = max(commit, told and start.counted_back(told, delay))
+            allowance += delay - LATE_ANSWER_SECONDS / 2
         return commit
 
     def _get(self, path: str, url: str, seconds: float) -> Call[Json]:

@@ -27,8 +27,10 @@ SHARING_SECONDS = 0.25
 POLL_SECONDS = 0.005
 # A write is late if it is answered this long after the call began.
 LATE_ANSWER_SECONDS = 0.5
-# Of a gateway, for a late stamp. The second is for when the first was late too.
-QUESTIONS = 2
+# Of a gateway, for a late stamp. The later ones are for when the first was late too.
+QUESTIONS = 3
+# The round trip of the slowest link.
+QUESTION_SECONDS = 4.0
 # At least three minutes of one writer's batches. A call that starts later gets the oldest of these.
 REMEMBERED_WRITES = 10_000
 

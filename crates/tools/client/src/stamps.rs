@@ -26,8 +26,10 @@ const COMMIT_GAP: Duration = Duration::from_millis(20);
 const PACE: Duration = COMMIT_GAP;
 /// A healthy gateway answers in a fraction of this.
 const LATE_ANSWER: Duration = Duration::from_millis(500);
-/// Of a gateway, for a late stamp. The second is for when the first was late too.
-const QUESTIONS: usize = 2;
+/// Of a gateway, for a late stamp. The later ones are for when the first was late too.
+const QUESTIONS: usize = 3;
+/// The round trip of the slowest link.
+const QUESTION_PATIENCE: Duration = Duration::from_secs(4);
 /// Commit numbers jump by at least this when a log restarts.
 const LEAST_JUMP: u64 = 1 << 16;
 
@@ -94,20 +96,25 @@ impl Client {
     }
 
     /// A commit that had been made at `start`, or 0.
+    ///
+    /// A gateway counts from when the question reaches it. So after a late answer, as on a slow link, the next question asks for an
+    /// earlier moment, and may take that much longer.
     async fn ask_for_stamp(&self, index: Index, start: Start) -> Commit {
-        let mut stamp = Commit::ZERO;
+        let (mut stamp, mut allowance) = (Commit::ZERO, Duration::ZERO);
         for _ in 0..QUESTIONS {
             let asked = Instant::now();
-            let path = format!("/v1/indexes/{index}/stamp?ms_ago={}", (asked - start.time).as_millis());
-            let request = Request { timeout: 2 * LATE_ANSWER, ..Request::new(Method::GET, path) };
-            match self.call::<StampResponse>(&request).await {
-                Ok(told) if asked.elapsed() <= LATE_ANSWER => return stamp.max(told.stamp),
-                Ok(told) if told.stamp > Commit::ZERO => {
-                    stamp = stamp.max(start.counted_back(told.stamp, asked.elapsed()))
-                }
-                // The gateways of 0.6.0 have no such route.
-                _ => {}
+            let ago = asked - start.time + allowance;
+            let path = format!("/v1/indexes/{index}/stamp?ms_ago={}", ago.as_millis());
+            let request = Request { timeout: QUESTION_PATIENCE, ..Request::new(Method::GET, path) };
+            // The gateways of 0.6.0 have no such route.
+            let Ok(told) = self.call::<StampResponse>(&request).await else { continue };
+            let delay = asked.elapsed().saturating_sub(allowance);
+            if delay <= LATE_ANSWER {
+                return stamp.max(told.stamp);
+            } else if told.stamp > Commit::ZERO {
+                stamp = stamp.max(start.counted_back(told.stamp, delay));
             }
+            allowance += delay - LATE_ANSWER / 2;
         }
         stamp
     }
