@@ -59,6 +59,8 @@ struct Learned {
 #[derive(Debug, Default)]
 pub struct Loaded {
     pub session: Session,
+    /// That of the first part.
+    pub first_commit: Option<Commit>,
     /// The ids of the puts that lost to a higher revision, a higher stamp or a seal, if the writes waited to be searchable.
     pub superseded: Vec<String>,
     /// Those of them that may still be wanted.
@@ -122,6 +124,7 @@ impl Loader {
         let (mut rest, mut loaded) = (VecDeque::from(std::mem::take(&mut write.ops)), Loaded::default());
         while !rest.is_empty() {
             let saved = self.save_part(index, &mut write, &mut rest).await?;
+            loaded.first_commit.get_or_insert(saved.commit);
             loaded.withheld.extend(saved.withheld);
             loaded.lost.extend(saved.lost);
             loaded.session = loaded.session.merge(saved.session);
@@ -165,6 +168,16 @@ impl Loader {
             Err(error) if error.status() == Some(410) => self.read_with(index, ids, session, None).await,
             held => held,
         }
+    }
+
+    /// What the index held of each id just before this commit.
+    pub async fn read_before(
+        &self,
+        index: Index,
+        ids: &[String],
+        commit: Commit,
+    ) -> Result<Vec<HeldDocument>, Error> {
+        self.read_with(index, ids, Session::default(), Some(Commit(commit.0.saturating_sub(1)))).await
     }
 
     /// A status that every index's leader has answered for, so that it has their newest commits. Any key may ask.

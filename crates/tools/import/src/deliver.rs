@@ -29,6 +29,7 @@ use crate::{
     bookmark::Bookmark,
     conflicts::{Compared, Conflicts, Uncovered, forget_redactions, replacing_nothing},
     error::excerpt,
+    older_vectors::{SavedTexts, SentTexts},
     resume,
 };
 
@@ -262,7 +263,9 @@ impl Import {
             Some(id) => Err(Error::Overtaken { id: excerpt(id), from: from.clone() }),
             None => Ok(()),
         };
-        let save_vectors = async |lost: &[String]| {
+        let sent_texts = SentTexts::of(&texts);
+        let save_vectors = async |lost: &[String], saved: &[(Index, u64, Loaded)]| {
+            let texts = &sent_texts.saved_by(saved.iter().map(|(.., loaded)| loaded));
             let vectors = [(Index::Dense, dense), (Index::Token, token)].into_iter();
             try_join_all(vectors.filter(|(_, ops)| !ops.is_empty()).map(async |(index, ops)| {
                 let uncovered = uncovered.wait().await;
@@ -270,15 +273,15 @@ impl Import {
                     blanks::drop_needless(loader, index, ops, &batch.blanks[index], self.input.redact).await;
                 let (mut ops, zeros) = kept.map_err(|cause| unread(index, cause))?;
                 ops.retain(|op| !uncovered.contains(&op.id) && !lost.contains(&op.id));
-                self.write(loader, index, ops, &zeros, batch).await
+                self.write(loader, index, ops, &zeros, Some(texts), batch).await
             }))
             .await
         };
         let save_texts =
-            async |texts| self.write(loader, Index::Keyword, texts, &HashSet::new(), batch).await;
+            async |texts| self.write(loader, Index::Keyword, texts, &HashSet::new(), None, batch).await;
         let (mut parts, vectors) = if batch.compared.is_empty() {
             let parts = save_texts(texts).await?;
-            let vectors = save_vectors(&lost_in(&parts)).await?;
+            let vectors = save_vectors(&lost_in(&parts), &parts).await?;
             (parts, vectors)
         } else {
             let held = read().await?;
@@ -286,11 +289,11 @@ impl Import {
             // A put that yields has no stamp, so even an older import's would undo it. It only claims its place.
             let new = replacing_nothing(held, &texts);
             let claims = texts.iter().filter(|op| new.contains(&op.id)).cloned().collect();
-            self.write(loader, Index::Keyword, claims, &new, batch).await?;
+            self.write(loader, Index::Keyword, claims, &new, None, batch).await?;
             let mut lost = if new.is_empty() { Vec::new() } else { compared.changed(&read().await?) };
             let parts = save_texts(texts.into_iter().filter(|op| !lost.contains(&op.id)).collect()).await?;
             lost.extend(compared.changed(&read().await?));
-            let vectors = save_vectors(&[lost.clone(), lost_in(&parts)].concat()).await?;
+            let vectors = save_vectors(&[lost.clone(), lost_in(&parts)].concat(), &parts).await?;
             stop_at(&lost)?;
             (parts, vectors)
         };
@@ -299,13 +302,14 @@ impl Import {
     }
 
     /// The puts of the ids in `yielding` replace none of their own revision, which another writer may have saved since
-    /// the index was read.
+    /// the index was read. Vectors come with the `texts` that their batch has saved.
     async fn write(
         &self,
         loader: &Arc<Loader>,
         index: Index,
         ops: Vec<Op>,
         yielding: &HashSet<String>,
+        texts: Option<&SavedTexts<'_>>,
         batch: &Batch,
     ) -> Result<Vec<(Index, u64, Loaded)>, Error> {
         let version = |op: &Op| (DocKey::of(&op.id), op.revision);
@@ -323,6 +327,8 @@ impl Import {
             let began = loader.stamp(index).filter(|_| stamp.is_none() && !only_if_newer);
             let first_stamp = began.map(|next| Commit(next.0.saturating_sub(1).max(1)));
             let write = WriteRequest { wait, models, only_if_newer, stamp, first_stamp, ..ops.into() };
+            let again =
+                texts.filter(|it| first_stamp.is_some() && it.has_any()).map(|it| (it, write.clone()));
             // In a task of its own, so that several batches are turned into JSON at once.
             let own_loader = loader.clone();
             let loaded = tokio::spawn(async move {
@@ -332,7 +338,10 @@ impl Import {
                 }
             });
             let unsaved = |cause| Error::Unsaved { index, from: batch.from.clone(), cause: Box::new(cause) };
-            let loaded = loaded.await.expect("a write does not panic").map_err(unsaved)?;
+            let mut loaded = loaded.await.expect("a write does not panic").map_err(unsaved)?;
+            if let Some((texts, write)) = again {
+                texts.replace_older_vectors(loader, index, write, &mut loaded).await.map_err(unsaved)?;
+            }
             if let Some(stream) = self.stream.as_ref().filter(|_| !only_if_newer) {
                 let beaten: HashSet<_> = loaded.superseded.iter().map(|id| DocKey::of(id)).collect();
                 let won = puts.iter().copied().filter(|(key, _)| !beaten.contains(key));

@@ -15,6 +15,7 @@ mod filing;
 mod given_fields;
 mod lists;
 mod memory;
+mod older_vectors;
 mod options;
 mod picking;
 mod repeats;
