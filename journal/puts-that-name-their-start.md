@@ -32,7 +32,18 @@ None of these was built.
 
 ## What it costs
 Nothing tells a late draft from a correction. So if two writers overlap on one revision, the one that lands second now loses, and is told, where the one that began later used to win.
-If an older import's vectors land between a newer one's start and its own, the newer names them as lost, and the text has the older's vectors until it is run again.
+An import [makes an exception](bugs/newer-import-keeps-older-vectors.md) for the vectors of a text that it has changed.
+
+No cost in time shows. A tester, a model, ran release builds of 32df91d0 and 6d3d2aba in turn, three times each, on one log node, one shard and one gateway. The 32 cores had a load of 160 to 190, and the later build has other changes too, so a few percent would not show.
+
+| Job | Before | After |
+| --- | --- | --- |
+| `import` of 10 filings, median of 7 | 0.21, 0.24, 0.35 s | 0.21, 0.24, 0.25 s |
+| `import` of 100,000, with 80 words and both kinds of vector | 5.2, 5.5, 5.9 s | 5.6, 4.9, 6.0 s |
+| The same file again | 8.3, 7.2, 8.3 s | 8.5, 6.6, 8.7 s |
+| A Python writer's put, median of 100 | 42, 43, 43 ms | 43, 43, 43 ms |
+
+On a link whose round trip is over 0.5 s, each stamp costs [two more round trips](bugs/slow-link-loses-correction.md).
 
 ## What remains
 - A correction that lands in the 0.5 s before a stamp is answered can still be replaced. No writer can tell where in that wait it began.
