@@ -1,6 +1,9 @@
 //! The postings of the roots' rare words. Most of a root's words are rare, so their rows are read as one list.
 //!
-//! Few of those rows are candidates, so tfs and positions are left in the words' own lists until then.
+//! Mostly few of those rows are candidates, so tfs and positions are left in the words' own lists until then. Under a root
+//! as short as `co!` nearly all are, so a stray that follows another must take only a step.
+
+use std::ops::Range;
 
 use crate::postings::{BLOCK, Postings, Rows};
 
@@ -10,14 +13,6 @@ pub(super) struct Stray {
     pub tf: u32,
     /// In the section of lists.
     pub positions_at: usize,
-}
-
-impl Stray {
-    #[inline(always)]
-    pub fn new((list, posting): (&Postings<'_>, usize)) -> Self {
-        let (positions_at, tf) = list.positions_of(posting);
-        Self { tf, positions_at }
-    }
 }
 
 #[derive(Default)]
@@ -54,6 +49,15 @@ impl<'a> Strays<'a> {
         &self.rows[..self.count]
     }
 
+    /// The lists of a term's strays, each with its rows.
+    #[inline(always)]
+    pub fn lists_of(&self, places: Range<usize>) -> impl Iterator<Item = (&Postings<'a>, &[u32])> {
+        let [first, end] =
+            [places.start, places.end].map(|place| self.starts.partition_point(|&it| (it as usize) < place));
+        let own = self.lists[first..end].iter().zip(&self.starts[first..end]);
+        own.map(|(list, &start)| (list, &self.rows[start as usize..][..list.count()]))
+    }
+
     /// For some ascending places among the rows: each one's list, and its posting there.
     #[inline(always)]
     pub fn postings(
@@ -62,10 +66,28 @@ impl<'a> Strays<'a> {
     ) -> impl Iterator<Item = (&Postings<'a>, usize)> {
         let mut list = 0;
         places.map(move |place| {
-            if self.starts.get(list + 1).is_some_and(|&next| next <= place) {
+            let is_past = |list: usize| self.starts.get(list + 1).is_some_and(|&next| next <= place);
+            list += usize::from(is_past(list));
+            if is_past(list) {
                 list += self.starts[list + 1..].partition_point(|&start| start <= place);
             }
             (&self.lists[list], (place - self.starts[list]) as usize)
+        })
+    }
+
+    /// What is kept of each of those.
+    #[inline(always)]
+    pub fn to_keep(&self, places: &[u32]) -> impl Iterator<Item = Stray> {
+        // The place after the last one, and how many positions its list has up to there.
+        let (mut next, mut counted) = (0, 0);
+        self.postings(places.iter().copied()).zip(places).map(move |((list, posting), &place)| {
+            let before = match place == next {
+                true => counted * usize::from(posting > 0),
+                false => list.positions_before(posting),
+            };
+            let tf = list.tf(posting);
+            (next, counted) = (place + 1, before + tf as usize);
+            Stray { tf, positions_at: list.position_offset(before) }
         })
     }
 }

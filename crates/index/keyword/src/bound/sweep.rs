@@ -157,9 +157,10 @@ impl Sweep<'_, '_> {
                 }
             },
         );
-        let strays = lists.strays.postings(lists.terms[term].strays.clone().map(|place| place as u32));
-        for (&row, (list, posting)) in lists.strays_of(term).iter().zip(strays) {
-            windows[row as usize / WINDOW_ROWS].push(packed(row, list.small_tfs[posting]));
+        for (list, rows) in lists.strays.lists_of(lists.terms[term].strays.clone()) {
+            for (&row, &tf) in rows.iter().zip(list.small_tfs) {
+                windows[row as usize / WINDOW_ROWS].push(packed(row, tf));
+            }
         }
         windows
     }
