@@ -20,9 +20,15 @@ pub fn age_keyword_files(disk: &MemoryDisk) {
     }
 }
 
-/// It ends with the number of its rules for words, and then its checksum.
+/// Version 5 ends with the number of its rules for words, and then its checksum. Version 6 has two varints between them.
 fn aged_manifest(file: &[u8]) -> Vec<u8> {
-    let body = [&file[..file.len() - 5], &[6]].concat();
+    let (magic, version, mut fields) = (&file[..4], file[4], &file[8..file.len() - 4]);
+    assert!(matches!(version, 5 | 6), "say here how version {version} ends");
+    for _ in 0..2 * (version - 5) {
+        let last_before = fields[..fields.len() - 1].iter().rposition(|&byte| byte < 0x80).unwrap();
+        fields = &fields[..=last_before];
+    }
+    let body = [magic, &5_u32.to_le_bytes(), &fields[..fields.len() - 1], &[6]].concat();
     [&body[..], &crc32fast::hash(&body).to_le_bytes()].concat()
 }
 
