@@ -131,6 +131,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [The dearest searches, and a cursor's later pages](keyword-tail.md)
 - [The keyword stage without AVX-512](keyword-without-avx-512.md)
 - [Near-duplicates in the keyword stage](keyword-crowds.md)
+- [Plain words: 6-10% cheaper, where we wanted a quarter](keyword-fewer-steps.md)
 
 ## Phrases and connectors
 
@@ -160,6 +161,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [An opening, and prefetches that are dropped](dense-opening.md)
 - [The largest searches, and recall where the nearest cells are empty](largest-searches-and-empty-cells.md)
 - [Wide rows that trained the codebook](dense-wide-recall.md)
+- [Crowds in the dense stage, and what is left of its steady cost](dense-crowds.md)
 
 ## The token stage, and the rest of a search
 
@@ -283,6 +285,11 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [A second look at the writers](second-look-at-writers.md)
 - [Tests that changed at level 8](changed-tests-at-level-8.md)
 - [Where the bugs stand at level 8](state-at-level-8.md)
+- [A second look at the faster keyword and dense stages](second-look-at-faster-stages.md)
+- [A second look at refills, starved leaders, shedding and the benchmark's ties](second-look-at-refills-and-shedding.md)
+- [A second look at stamps](second-look-at-stamps.md)
+- [A second look at the gaps, redactions and hidden rows' counts](second-look-at-the-shard.md)
+- [What the gaps cost writes and searches](what-the-gaps-cost.md)
 
 ## Suspicions
 

@@ -412,6 +412,10 @@ Something that a client controls could grow without limit, ignored its deadline,
 - [A redacted filing cost searches more for good](redacted-filings-stay-slow.md)
 - [Silent connections kept new clients out of a gateway with TLS](silent-sockets-block-tls.md)
 - [Unread HTTP/2 answers took a gateway's memory with no bound](unread-answers-fill-a-gateway.md)
+- [A dense search among near-duplicates cost three exact scans, and with a phrase took seconds](crowd-dearer-than-exact.md)
+- [Retiring the last watermark stalled searches](retired-watermark-stalls-searches.md)
+- [One sealed crowd made every dense search dearer](sealed-entries-latch.md)
+- [On a slow link, a correction lost to a draft from before it began](slow-link-loses-correction.md)
 
 ## A wait did not allow for slowness
 
@@ -613,6 +617,7 @@ Markup joined or split words, or hid text that import then stored. See [harmless
 - [Word's numbers were changed by the reader](word-numbers-changed-by-the-reader.md)
 - [A PDF list that filled its page lost its numbers](pdf-list-loses-its-numbers.md)
 - [Word text was stored though its row or another frame hid it](word-row-cuts-off-stored-text.md)
+- [Word text was stored from under a black frame, where either frame had grown](word-frame-grows-under-a-bar.md)
 
 ## Equal values were spelled differently
 
@@ -733,6 +738,11 @@ The console, a command or the Python client trusted a state or a default of its 
 - [Three lists returned no session, and one left out edits](lists-return-no-session.md)
 - [A rule that ended before 0.6.0 missed the plain spelling of its own value](old-seal-misses-an-en-dash.md)
 - [A patch had its filings encoded again](patch-is-encoded-again.md)
+- [The bound on unread answers cut off clients that were reading](bound-cuts-off-readers.md)
+- [A correction during a restore showed the walled draft's vectors](correction-overtakes-a-restore.md)
+- [A count dropped a citation whose volume looked like a footnote's call](count-drops-volume-taken-for-call.md)
+- [A gateway that was cut off made the others refuse](cut-off-gateway-spreads-refusals.md)
+- [A newer import's text kept an older import's vectors](newer-import-keeps-older-vectors.md)
 
 ## A check took what it had not read for a match
 
@@ -777,6 +787,8 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A check took a lesser word of a party for its name](check-takes-lesser-word-for-a-name.md)
 - [A check tested neither the court nor whose words were cited](check-tests-no-court-or-dissent.md)
 - [The command of 0.6.0 passed a name in doubt](old-command-passes-doubtful-name.md)
+- [Brackets could add a word from anywhere in the case](check-passes-words-from-afar.md)
+- [A dissent passed for the court's words, or for another judge's](check-takes-any-word-for-a-dissent.md)
 
 ## A hidden filing showed by a side door
 
@@ -793,6 +805,7 @@ The console, a command or the Python client trusted a state or a default of its 
 - [A colleague's check told of a walled filing's name](check-receipt-tells-a-walled-name.md)
 - [After a restore, a receipt withheld a released text that had been sent again](receipt-withholds-a-resent-text.md)
 - [A sorted list skipped a group when a filing crossed the wall](wall-skips-a-collapsed-group.md)
+- [A short form in a colleague's check told of a walled case](short-form-tells-a-walled-case.md)
 
 ## The console kept or showed the wrong thing
 
