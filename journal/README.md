@@ -248,6 +248,7 @@ Every entry is listed below by subject. Start with the first six. The bugs have 
 - [What the new seals, stamps and words cost](figures-of-81beebf.md)
 - [What the corrections of 0.5.0 cost](cost-of-0.5.0.md)
 - [The six flags of 0.6.0's long runs](six-flags.md)
+- [The figures of 0.6.0](figures-of-0.6.0.md)
 
 ## Ways of testing
 

@@ -55,3 +55,8 @@ A second model, which had written none of these tests or their changes, made the
 | `test_every_answer_that_shows_a_commit_advances_the_session`, as 32df91d0 changed it | The change was right, since a hold with no session may trail another client. But it compared one index, and let the session be anything higher. Now the session must equal the hold's three commits, and a hold with a session must reach it |
 
 The outside check passed `proof-upgrade` from 0.6.0 so, and caught its seven planted lies. The larger `upgrade` was not run.
+
+## The helper that ages a store
+
+`aged_manifest` took a manifest's last byte for its rules for words. Version 6 has a field after that, so `a_shard_that_lacks_room_says_so_…` got a damaged store in place of an old one, and failed.
+The helper now writes version 5. No assertion, limit or workload changed. It has had no second reader.

@@ -28,6 +28,8 @@ The ranges of the first two rows overlap, so those ratios are only hints. Applyi
 
 ## What is left, worst first
 
+This was the list after the first pass. [The known issues](../docs/known-issues.md) have today's.
+
 1. A put or a piped import replaces a correction whose writer took its stamp earlier and was confirmed later. No fix was tried.
 2. Vectors with no hash can still show a walled draft, and a check's receipt can hint at a walled name.
 3. A recovery whose loss was accepted can leave wrong scores.

@@ -180,3 +180,96 @@ All of these, with the 400 million, used 841 core-hours. The two clusters of 64 
 
 An earlier run on Zen 4, at 2,400 a second, missed nothing for a killed or an emptied shard, and 9% for a slow one. That began the work on slow replicas.
 On 2.4 million documents and Zen 3, a search had cost 0.81 of 0.5.0's CPU and a write 0.83, in three alternating runs each.
+
+## Level 8
+
+[The questions](questions-for-64-cores-at-level-8.md) came first. [The manual](../docs/performance.md) has the results and the hard cases.
+
+### What was known of 0.6.0
+
+A plain build had run on 64 Zen 4 cores, whose hosts took 20-65% of several machines for minutes. It answered 4,900 a second at most when fresh, at 8.5 ms a search and 104 µs a write. Thirteen minutes later those were 3,450, 10.0 and 117.
+At 2,400 a second, searches of 22 words under drift missed 12%, and so did those among near-duplicates, which cost up to 21 ms in the keyword stage and 9 in the dense one. A lost zone missed 12-20%, an emptied shard 0.9%, and a killed one nothing.
+A log node kept its lead for four minutes with 53-66% of its cores stolen, and one gateway of three did 99% of the shedding.
+
+In a store of 4 million, steady writes made a search 1.21 times as dear as at rest, and 1.27-1.35 once `SealedEntries` had latched. Dead keyword rows and nine small segments took about 85 µs each, of 1,700.
+The guided build had given 6-7%, dearer segments 3% and larger files 1% more. Less garbage, `target-cpu=znver5` and `prefetchnta` had given nothing or lost.
+
+### Each change by itself
+
+These are thread CPU on a busy Zen 5, new over old. Each entry has its method and its worse runs.
+
+| Change | Gain | Under writes? |
+| --- | --- | --- |
+| [Fewer steps in a sweep](keyword-fewer-steps.md) | The keyword stage of plain words 0.94-0.95, and of paragraphs 0.91-0.92 | Yes |
+| Longer windows, and pruning only where it pays | Words 0.97-1.00; paragraphs 0.98-1.01 | Yes |
+| [Fewer small segments](merging-by-demand.md) | The keyword stage 0.90-0.95, for 1.6-2.6 µs more a keyword write | Yes |
+| [Conditions](conditions-plateau.md) | 0.92-0.97, in a loop | No |
+| [Keyword crowds](keyword-crowds.md) | Aimed at 150,000 missing copies, 17.5 ms to 3.5; at live ones, 1.8 to 1.25 | No |
+| [Dense crowds](dense-crowds.md) | Aimed at missing copies, 172-227 ms to 3.4-3.9 | No |
+| Dense lists that are kept, and no look-up among gone rows | 0.95 and 0.99 of a plain search's dense stage, in one run | Yes |
+| No latch | Not timed. It took 8-9% of search CPU while set | |
+| [Edits' gaps dropped under a watermark](what-the-gaps-cost.md) | Applying to three indexes, 16.6-20.5 µs to 12.6-14.3, which is 0.6.0's again | Yes |
+| [Hidden rows' counts](uncounted-rows.md) | With 1% withheld, 321-358 µs to 82-93 | Yes |
+
+Together, four builds ran side by side on a quiet Zen 5, three times with the cores dealt anew. Each had one shard of 1.5 million documents on 4 cores, 5,000 writes/s an index and 600 searches/s, for 20 s after 40.
+The benchmark's split of unmetered time between searches and writes was unsteady, so the table has the metered stages and the whole.
+
+| Build | µs a search in the shard's stages | Of 0.6.0's | Cores busy, in all |
+| --- | --- | --- | --- |
+| 0.6.0, plain | 1,437, 1,380, 1,424 | | 2.11, 2.05, 2.00 |
+| ae56ad9e, plain | 1,358, 1,260, 1,336 | 0.94 | 2.10, 1.88, 1.98 |
+| ae56ad9e, guided | 1,272, 1,185, 1,222 | 0.86 | 1.81, 1.62, 1.75 |
+| c8bb91de, plain, with the later changes | 1,358, 1,263, 1,226 | 0.89 | 2.03, 1.83, 1.84 |
+
+So **the guided build gives about 9%, which is half of the gain or more.** Keyword lists were exact. One run of 0.6.0 and one of c8bb91de had a figure of 0.94 for quality, from 65 and 32 hits.
+
+At ten million documents on Zen 3, the guided build took [0.92 of 0.6.0's CPU](../docs/performance.md#beside-060) for a search, where the aim was 0.85, and 1.03 for a write. Only the gateway's part fell in every run. The sweep's new kernels need AVX-512.
+The host kept the first new run waiting for 30 s. The third missed 521 searches at 1,400 a second, for a cause that is unknown. The short warm-up also ends before edits' gaps are dropped.
+
+### On the 64 cores
+
+The guided build of ae56ad9e had passed `scripts/prove-build`. It lacks the refill from several peers, the last two dense changes and the testers' mends. Every machine was a Zen 4 (family 25, model 17).
+
+| At 4,300 a second, for 30 minutes | The limit | Measured |
+| --- | --- | --- |
+| CPU ms a search: keyword; dense; the rest | 1.1; 1.1; 0.3 | 4.1; 2.2; 1.4 |
+| CPU µs a write | 21 | 106 |
+| Searches/s, at most | 24,000 | About 5,400, from the idle share |
+
+The limit is counted as [above](#the-limit). 0.6.0's one long run on Zen 4 had cost 8.9 ms and 114 µs, on other machines, and missed 1.5% at 3,800 a second.
+
+| ms in a gateway: typical; slowest 1% | Seven calm minutes | All 30 |
+| --- | --- | --- |
+| Waiting for a wave | 4; 12-18 | 4-5; 12-17 |
+| Barrier and statistics | 7-8; 36-40 | 6-8; 41-44 |
+| Gathering | 18-19; 50-53 | 21-22; 141-149 |
+| Fetching | 2; 10-11 | 2; 10 |
+| At the client | About 33; 73 | 41; 166 |
+| The limit | 7 | |
+
+| % of the cores, over the 30 minutes | Computing | In the kernel | Waiting for the disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- |
+| The first partition's shards | 71-79 | 7-8 | 0 | 7, 1, 6 | 12-14 |
+| The second's | 72-75 | 7-8 | 0 | 2, 0, 0 | 17-19 |
+| Gateways with log nodes | 24-32 | 23-28 | 2 | 3, 6, 10 | 36-40 |
+| The ten shards of the 104 cores, at 6,000 | 45-70 | 6-8 | 0-1 | 1-5; two had 13 and 16 | 23-32 |
+| Their gateways with log nodes | 22-26 | 20-22 | 2 | 10-14 | 38-42 |
+
+A shard received 18 MB/s, sent 9 and wrote 108-117 to its disk.
+
+**Why the last were last.** All the shedding came while a host took 15-42% of one of the first partition's shards, which left its two peers full. That began in the minute in which we started the 104 cores beside them, so our own machines probably took those cores. The two clusters should have run in turn.
+
+**The first try was worse.** With a plain build and seed 808, the two slowest shards, which applied writes 1.2-1.4 times as slowly as the rest, fell into one partition. Steps of 30 s had a p99 of 70 ms at 3,800 and 69 at 4,300, and then answered at most 4,800, while the other partition was 11-21% idle.
+We loaded again with one of them in each partition. Nothing in the product does that for an operator.
+
+The stricter rule for ties came after these runs, and judged their records. All this used 180 core-hours.
+
+### What stands in the way
+
+- **The keyword stage is still 3.7 times its limit.** The aim was a quarter off, and it got about a tenth. In a plain search no part has much over a fifth: sparse lists 21%, the sweep 19%, finalists 14%, pieces and probes 11% each. A search that is repeated at once is only 15% quicker, so memory is no longer the main cost.
+- Sketches for rarer words gave 5% for 41% more index, and a better first threshold 1-4%. Conditions wait for memory, and probably need another format.
+- The dense stage's rule reads the cache lines that it costs. Eleven other settings gained 1% at most.
+- **At 60% of the rate, two replicas do 90% of the work that three held.** Searches also cost more at a lower rate, 8.9-9.3 ms, probably since batches are smaller. So an emptied shard's peers have no room to lend, and any slower machine sheds.
+- A mass seal sheds in its first 10 s. About a tenth of such a shard unpacks documents' entries, perhaps for searches that were pinned before the seal. That is not traced.
+- Drift kept the shards 83-91% busy at 60% of the rate, which is not traced either. We gave the machines back before its answers had been judged.
+- Two shards that caught up on five minutes of writes ran short of disk, and one's checkpoints failed for a while. Both recovered, about 90 s after their start.
